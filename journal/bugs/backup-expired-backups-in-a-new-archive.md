@@ -11,6 +11,7 @@ The keepers tell a new archive of their latest backups, but tombstones went soon
 ## Fix
 
 The latest 100 tombstones stay, unless their backups come back. After more than 100 expiries without `--archive`, the earlier backups still take a `--forget`. No log is lost by that.
+Without the limit, each expiry would sync a file for every backup that ever was. The expected failure is "over 100 expiries without the archive".
 
 ## Test
 

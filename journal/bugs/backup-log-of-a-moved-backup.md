@@ -40,3 +40,4 @@ Whoever removes or moves a backup by hand gets exit status 1 once it holds back 
 ## What remains
 
 A copy in a directory that no command has seen is the same, to every file that expiry can read, as no copy. It keeps its log only as long as its original.
+Copying changes none of those files, so only an expiry that never removes log could spare it. The expected failure is "a copy that no command has seen".

@@ -10,11 +10,12 @@ Both went by the parent of the name that was given.
 
 ## Fix
 
-The record has the place that the whole name leads to. A restore or a check that cannot open a local link's backup tries that place. A link on a backup server still has to lie beside the bases.
+The record has the place that the whole name leads to. A restore or a check that cannot open a link's backup tries that place, and a new backup takes its base from there.
+A backup server resolves its links by a new call. One that leads out of its directory still has to lie beside the bases.
 
 ## Tests
 
-`test_an_incremental_backup_finds_its_base_through_a_link_in_another_directory` and `test_a_backup_is_recorded_without_the_link_that_was_its_name`.
+`test_an_incremental_backup_finds_its_base_through_a_link_in_another_directory`, `test_a_backup_behind_a_link_on_backup_servers_has_its_base` and `test_a_backup_is_recorded_without_the_link_that_was_its_name`.
 
 ## Cost
 

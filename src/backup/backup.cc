@@ -319,6 +319,22 @@ class BackupCoordinator {
   uint64_t bytes_before_meter_ = 0;
 };
 
+// A link may be moved, so a backup takes its base from where it really lies, and is recorded there. The name
+// stays as it is if the servers differ, or if the operator has named a base that lies beside the link.
+Result<std::string> find_place_behind_link(const Destination& destination, const std::string& base) {
+  std::set<std::string> places;
+  for (const auto& repository : destination.repositories) {
+    ASSIGN_OR_RETURN(const bool is_link, repository->is_link(destination.path));
+    if (!is_link ||
+        (!base.empty() && repository->list(path_in(storage::parent_of_path(destination.path), base)).ok()))
+      return destination.path;
+    const Result<std::string> place = repository->resolve_links(destination.path);
+    if (may_pass(place.status())) return place.status();
+    places.insert(place.ok() ? *place : destination.path);  // A server of 0.3.0 cannot say.
+  }
+  return places.size() == 1 ? *places.begin() : destination.path;
+}
+
 Result<BackupSummary> begin_or_resume(io::Environment& environment, BackupOptions options,
                                       const Destination& destination, const ShowProgress& show) {
   ASSIGN_OR_RETURN(std::optional<BackupPlan> plan, find_unfinished(destination, options));
@@ -336,8 +352,9 @@ Result<BackupSummary> begin_or_resume(io::Environment& environment, BackupOption
 
 Result<BackupSummary> take_backup(io::Environment& environment, const BackupOptions& options,
                                   const ShowProgress& show) {
-  ASSIGN_OR_RETURN(const Destination destination,
+  ASSIGN_OR_RETURN(Destination destination,
                    open_destination(environment, options.location, patience_with_server));
+  ASSIGN_OR_RETURN(destination.path, find_place_behind_link(destination, options.base));
   if (options.copies > destination.repositories.size()) {
     return error(Code::invalid_argument, "{} copies need as many backup servers", options.copies);
   }

@@ -74,7 +74,7 @@ std::set<ClusterId> clusters_with_kept_backups(const ExpiryReport& report) {
 // BE7. One that cannot be left only keeps more log, and must not stop an expiry that is to make room.
 void leave_tombstones(const Destination& where, ClusterId cluster, const ExpiryOptions& options,
                       ExpiryReport& report) {
-  const uint32_t directory = checksum_of_path(absolute_location(options.backups, where.path));
+  const uint32_t directory = checksum_of_path_and_birth(absolute_location(options.backups, where.path));
   std::set<Tombstone> tombstones;
   CatalogEntry* heir = nullptr;
   for (size_t index = 0; index < report.backups.size(); ++index) {

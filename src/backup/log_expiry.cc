@@ -60,19 +60,20 @@ class LogExpiry {
            find_whereabouts(record, directories_, options_.forgotten) == whereabouts;
   }
 
-  bool is_recorded(BackupId backup, uint32_t directory) const {
+  bool is_recorded(BackupId backup, uint32_t directory, std::optional<uint32_t> birth = {}) const {
     return std::ranges::any_of(records_, [&](const BackupRecord& record) {
-      return record.backup == backup && record.directory == directory;
+      return record.backup == backup && record.directory == directory && (!birth || record.birth == *birth);
     });
   }
 
   void note_backup(const std::string& location, CatalogEntry backup) {
     backup.name = path_in(location, backup.name);
-    std::erase_if(backup.tombstones, [here = checksum_of_path(location)](const Tombstone& tombstone) {
-      return tombstone.directory != here;
-    });
-    if (backup.plan.cluster == cluster_)
-      directories_[checksum_of_directory(location)].push_back(std::move(backup));
+    std::erase_if(backup.tombstones, [here = checksum_of_path_and_birth(location)](
+                                         const Tombstone& tombstone) { return tombstone.directory != here; });
+    if (backup.plan.cluster != cluster_) return;
+    BackupDirectory& directory = directories_[checksum_of_directory(location)];
+    directory.birth = birth_of_directory(location);
+    directory.backups.push_back(std::move(backup));
   }
 
   Status list_other_directory(const std::string& location) {
@@ -116,9 +117,9 @@ class LogExpiry {
   // A link of ours counts if the backup was taken here, and has been moved since.
   std::vector<LogNeed> find_needs_of_present_backups() {
     std::vector<LogNeed> needs;
-    for (const auto& [directory, backups] : directories_) {
+    for (const auto& [directory, found] : directories_) {
       const bool is_ours = directory == checksum_of_directory(location_);
-      for (const CatalogEntry& backup : backups) {
+      for (const CatalogEntry& backup : found.backups) {
         if (is_ours && !(backup.is_link && is_recorded(backup.plan.id, directory))) continue;
         needs.push_back({backup.point.history, backup.needs_log_from()});
         if (backup.needs_log_from() < needed_from(backup.point.history, {}))
@@ -226,10 +227,10 @@ class LogExpiry {
     const auto add = [&](const BackupRecord& record) {
       return write_backup_record(archive_, cluster_, "expiry", {record}, &Repository::add_record);
     };
-    for (const auto& [directory, backups] : directories_) {
-      for (const CatalogEntry& backup : backups) {
+    for (const auto& [directory, found] : directories_) {
+      for (const CatalogEntry& backup : found.backups) {
         if (backup.has_ended() && !backup.is_link && !backup.has_expiry_mark &&
-            !is_recorded(backup.plan.id, directory))
+            !is_recorded(backup.plan.id, directory, found.birth))
           RETURN_IF_ERROR(add(BackupRecord::of(backup.plan, backup.point.history, backup.name)));
       }
     }

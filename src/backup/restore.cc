@@ -30,15 +30,6 @@ Result<std::optional<Destination>> open_archive(io::Environment& environment, co
   return std::optional(std::move(archive));
 }
 
-// The bases are beside the name that was given, or else beside where that leads.
-Result<OpenedBackup> open_source(const Destination& backup, const RestoreSource& source) {
-  Result<OpenedBackup> opened = open_backup(backup, backup.path);
-  if (opened.ok() || storage::Location::names_servers(source.backup)) return opened;
-  ASSIGN_OR_RETURN(const bool is_link, backup.repositories.front()->is_link(backup.path));
-  if (!is_link) return opened;
-  return open_backup(backup, absolute_location(source.backup, backup.path));
-}
-
 Status load_extent(const std::vector<LoadedStore>& stores, storage::ExtentId extent,
                    const std::vector<std::string>& images) {
   std::vector<storage::StoreLoader::Image> pages;
@@ -93,7 +84,7 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
   ASSIGN_OR_RETURN(const Destination backup,
                    open_destination(environment, options.source.backup, patience_of_restore));
   ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, options.source));
-  ASSIGN_OR_RETURN(const OpenedBackup opened, open_source(backup, options.source));
+  ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
   if (!opened.loss.ok()) show(fmt::format("restoring from the other copies: {}", opened.loss.message()));
   const std::vector<BackupPart>& parts = opened.parts;
   const BackupPlan& plan = parts.front().label().plan;
@@ -138,7 +129,7 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   ASSIGN_OR_RETURN(const Destination backup,
                    open_destination(environment, source.backup, patience_of_restore));
   ASSIGN_OR_RETURN(const std::optional<Destination> archive, open_archive(environment, source));
-  ASSIGN_OR_RETURN(const OpenedBackup opened, open_source(backup, source));
+  ASSIGN_OR_RETURN(const OpenedBackup opened, open_backup(backup, backup.path));
   const BackupLabel& label = opened.parts.front().label();
 
   BackupCheck check{.end_of_backup = {label.position, label.as_of()}, .loss = opened.loss};

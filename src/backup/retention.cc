@@ -185,10 +185,11 @@ Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirector
   CHECK(!record.is_starting_mark());
   bool is_gone = forgotten.contains(record.copy());
   if (const auto directory = directories.find(record.directory); directory != directories.end()) {
-    for (const CatalogEntry& backup : directory->second) {
+    const bool is_same_disk = directory->second.birth == record.birth;
+    for (const CatalogEntry& backup : directory->second.backups) {
       if (backup.plan.id == record.backup) return Whereabouts::present;
-      is_gone |=
-          !backup.is_link && std::ranges::count(backup.tombstones, record.backup, &Tombstone::backup) > 0;
+      is_gone |= is_same_disk && !backup.is_link &&
+                 std::ranges::count(backup.tombstones, record.backup, &Tombstone::backup) > 0;
     }
   }
   return is_gone ? Whereabouts::gone : Whereabouts::missing;

@@ -52,8 +52,13 @@ using SoundnessByName = std::map<std::string, Soundness>;
 std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, const ExpiryPolicy& policy,
                                      io::WallTime now, const SoundnessByName& findings = {});
 
+struct BackupDirectory {
+  uint32_t birth = 0;  // RC3.
+  std::vector<CatalogEntry> backups;
+};
+
 // What a directory holds, or nothing if it is not there. By checksum_of_directory().
-using BackupsByDirectory = std::map<uint32_t, std::vector<CatalogEntry>>;
+using BackupsByDirectory = std::map<uint32_t, BackupDirectory>;
 
 enum class Whereabouts : uint8_t { present, missing, gone };
 

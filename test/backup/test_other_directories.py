@@ -74,6 +74,20 @@ def test_directories_on_backup_servers_are_recorded_too(machines):
     eventually(lambda: "monthly/january" in machines.operate(*command, check=False).stdout)
 
 
+def test_a_backup_behind_a_link_on_backup_servers_has_its_base(machines):
+    create_cluster(machines)
+    machines.operate("backup", "--to", f"{machines.servers}/daily/monday")
+    machines.operate("backup", "--to", f"{machines.servers}/beside-the-link")
+    bases = list(machines.directory.glob("**/daily/monday"))
+    assert len(bases) == 3
+    for base in bases:
+        base.with_name("tuesday").mkdir()
+        base.parent.with_name("latest").symlink_to("daily/tuesday")
+    assert "monday" in machines.operate("backup", "--to", f"{machines.servers}/latest", "--incremental").stdout
+    for name in "latest", "daily/tuesday":
+        machines.operate("check-backup", "--from", f"{machines.servers}/{name}")
+
+
 def test_an_empty_mount_point_keeps_the_log_until_its_records_are_removed(expire, tmp_path):
     (tmp_path / "monthly").rename(tmp_path / "unmounted")
     (tmp_path / "monthly").mkdir()
@@ -137,7 +151,6 @@ def test_a_copied_tombstone_does_not_speak_for_another_directory(expire, tmp_pat
     assert "usb/january" in expire().stderr and has_first_log(tmp_path)
 
 
-@known_bug("copies at one mount point")
 def test_a_copy_that_expires_does_not_speak_for_one_on_another_disk_at_that_mount_point(expire, tmp_path):
     put_a_recorded_copy_in_the_safe(tmp_path)
     shutil.copytree(tmp_path / "monthly/january", tmp_path / "usb/january")
@@ -145,6 +158,31 @@ def test_a_copy_that_expires_does_not_speak_for_one_on_another_disk_at_that_moun
         shutil.copytree(tmp_path / "daily", tmp_path / directory, dirs_exist_ok=True)
         expire_in(tmp_path / directory, tmp_path / "archive")
     assert has_first_log(tmp_path)
+    shutil.rmtree(tmp_path / "usb")
+    (tmp_path / "safe").rename(tmp_path / "usb")
+    shutil.copytree(tmp_path / "daily", tmp_path / "usb", dirs_exist_ok=True)
+    assert expire_in(tmp_path / "usb", tmp_path / "archive").returncode == 0 and not has_first_log(tmp_path)
+
+
+@known_bug("a copy that no command has seen")
+def test_a_copy_that_no_command_has_seen_keeps_its_log(expire, tmp_path):
+    shutil.copytree(tmp_path / "monthly", tmp_path / "usb")
+    shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
+    expire_in(tmp_path / "monthly", tmp_path / "archive")
+    assert has_first_log(tmp_path)
+
+
+@known_bug("over 100 expiries without the archive")
+def test_many_expiries_without_the_archive_ask_for_no_forget(expire, tmp_path):
+    monthly = tmp_path / "monthly"
+    for day in "monday", "tuesday":
+        shutil.copytree(tmp_path / "daily/monday", monthly / day)
+        run_spillway("expire-backups", "--in", monthly, "--keep", 1)
+        for tombstone in list(monthly.glob("monday/outlived-*")):
+            _, start, _, directory = tombstone.name.split("-")
+            for later in range(1, 101):  # As that many more expiries would leave them.
+                tombstone.with_name(f"outlived-{int(start, 16) + later:016x}-{later:016x}-{directory}").touch()
+    assert expire().returncode == 0
 
 
 def test_a_new_archive_does_not_miss_backups_that_have_expired(start_cluster, tmp_path):

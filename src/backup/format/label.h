@@ -89,7 +89,7 @@ struct SegmentName {
 struct Tombstone {
   Lsn began_at{};
   BackupId backup{};
-  uint32_t directory = 0;  // A checksum of its path. A copy of the tombstone elsewhere says nothing.
+  uint32_t directory = 0;  // A checksum of its path and birth. A copy elsewhere says nothing.
 
   std::string to_string() const;
   static std::optional<Tombstone> parse(std::string_view name);

@@ -1,5 +1,10 @@
 #include "backup/repository/backup_records.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
 #include <algorithm>
 #include <charconv>
 #include <filesystem>
@@ -20,8 +25,8 @@ std::string prefix_of_records(const Destination& archive, ClusterId cluster) {
 
 // What lies between the prefix and the writer.
 std::string key_of_record(const BackupRecord& record) {
-  return fmt::format("{:016x}-{:016x}-{:x}-{:08x}-", raw(record.backup), raw(record.history),
-                     raw(record.position), record.directory);
+  return fmt::format("{:016x}-{:016x}-{:x}-{:08x}-{:08x}-", raw(record.backup), raw(record.history),
+                     raw(record.position), record.directory, record.birth);
 }
 
 std::string path_of_record(const Destination& archive, ClusterId cluster, std::string_view writer,
@@ -38,7 +43,7 @@ std::optional<BackupRecord> parse_key_of_record(std::string_view name) {
     return number;
   };
   const BackupRecord record{BackupId{next_number()}, log::TimelineId{next_number()}, Lsn{next_number()},
-                            static_cast<uint32_t>(next_number())};
+                            static_cast<uint32_t>(next_number()), static_cast<uint32_t>(next_number())};
   return name.starts_with(key_of_record(record)) ? std::optional(record) : std::nullopt;
 }
 
@@ -85,8 +90,21 @@ std::optional<CopyId> CopyId::parse(std::string_view text) {
   return backup != 0 && parsed.to_string() == text ? std::optional(parsed) : std::nullopt;
 }
 
-uint32_t checksum_of_path(const std::string& location) {
-  return checksum_of_directory(location.substr(start_of_path(location)));
+uint32_t birth_of_directory(const std::string& location) {
+  struct statx directory{};
+  if (storage::Location::names_servers(location) ||
+      statx(AT_FDCWD, location.c_str(), 0, STATX_BTIME, &directory) != 0 ||
+      (directory.stx_mask & STATX_BTIME) == 0)
+    return 0;
+  std::string birth = fmt::format("{}.{}", directory.stx_btime.tv_sec, directory.stx_btime.tv_nsec);
+  // ext4 dates its root only to the second. The ids of some other file systems change with each mount.
+  if (struct statfs disk{}; statfs(location.c_str(), &disk) == 0 && disk.f_type == EXT4_SUPER_MAGIC)
+    birth += bytes_of(disk.f_fsid);
+  return crc32c(birth);
+}
+
+uint32_t checksum_of_path_and_birth(const std::string& location) {
+  return checksum_of_directory(location.substr(start_of_path(location))) ^ birth_of_directory(location);
 }
 
 uint32_t checksum_of_directory(const std::string& location) {
@@ -94,7 +112,9 @@ uint32_t checksum_of_directory(const std::string& location) {
 }
 
 BackupRecord BackupRecord::of(const BackupPlan& plan, log::TimelineId history, const std::string& place) {
-  return {plan.id, history, plan.began_at, checksum_of_directory(storage::parent_of_path(place)), place};
+  const std::string directory = storage::parent_of_path(place);
+  const uint32_t birth = plan.id == BackupId{} ? 0 : birth_of_directory(directory);
+  return {plan.id, history, plan.began_at, checksum_of_directory(directory), birth, place};
 }
 
 Status write_backup_record(const Destination& archive, ClusterId cluster, std::string_view writer,

@@ -1,9 +1,11 @@
 // An archive has a record of each backup that needs its log, so that expiry knows of those that it cannot
 // see. A record is a small file, which holds the backup's Location. Each of its writers makes one on each
-// server: <archive>/<cluster>.backups-<backup>-<history>-<position>-<checksum of the directory>-<writer>.
+// server: <archive>/<cluster>.backups-<backup>-<history>-<position>-<directory>-<birth>-<writer>.
 //   RC1. The name has all that decides about the log, so damage to the content costs none.
 //   RC2. A record without a backup is a starting mark: every backup from its position on has a record. A
 //        keeper writes one before its first log, unless the archive has log and no such mark.
+//   RC3. A directory is known by its path and its birth. Two disks that take turns at one mount point have
+//        the same path, and each may hold a copy of one backup.
 #pragma once
 
 #include "backup/repository/repository.h"
@@ -34,6 +36,7 @@ struct BackupRecord {
   log::TimelineId history{};
   Lsn position{};          // It needs no earlier log.
   uint32_t directory = 0;  // Each copy of a backup has its own record.
+  uint32_t birth = 0;      // RC3.
   std::string place;       // Empty if all its files are damaged.
 
   static BackupRecord of(const BackupPlan& plan, log::TimelineId history, const std::string& place);
@@ -41,12 +44,14 @@ struct BackupRecord {
     return of({.began_at = position}, log::TimelineId{static_cast<uint8_t>(kind)}, "/");
   }
 
-  CopyId copy() const { return {backup, directory}; }
+  CopyId copy() const { return {backup, directory ^ birth}; }
   bool is_starting_mark() const { return backup == BackupId{}; }
   bool is_starting_mark(MarkKind kind) const {
     return is_starting_mark() && raw(history) == static_cast<uint8_t>(kind);
   }
-  static auto fields(auto& r) { return std::tie(r.backup, r.history, r.position, r.directory, r.place); }
+  static auto fields(auto& r) {
+    return std::tie(r.backup, r.history, r.position, r.directory, r.birth, r.place);
+  }
 };
 
 struct StoredRecord : BackupRecord {
@@ -60,7 +65,10 @@ struct StoredRecord : BackupRecord {
 
 uint32_t checksum_of_directory(const std::string& location);
 // Without the servers, which may be spelled in many ways.
-uint32_t checksum_of_path(const std::string& location);
+uint32_t checksum_of_path_and_birth(const std::string& location);
+// RC3. Unlike a file with an id, no tool copies it along. Zero on backup servers, whose lost disks are
+// replaced as a matter of course, and where the file system does not say when a directory was made.
+uint32_t birth_of_directory(const std::string& location);
 
 using WriteRecord = Status (Repository::*)(const std::string& path, const std::string& content);
 

@@ -252,6 +252,16 @@ void note_plan(const ListedPart& part, CatalogEntry& entry) {
   if (part.point) entry.point = *part.point;
 }
 
+// The bases are beside the name that was given, or else beside where that leads.
+Result<BackupPart> open_part_through_link(Repository& repository, const std::string& directory) {
+  Result<BackupPart> part = BackupPart::open(repository, directory);
+  if (part.ok() || may_pass(part.status())) return part;
+  ASSIGN_OR_RETURN(const bool is_link, repository.is_link(directory));
+  if (!is_link) return part;
+  const Result<std::string> place = repository.resolve_links(directory);
+  return place.ok() ? BackupPart::open(repository, *place) : part;
+}
+
 }  // namespace
 
 Result<std::optional<CatalogEntry>> find_backup(const Destination& where, const std::string& directory,
@@ -363,7 +373,7 @@ Result<OpenedBackup> open_backup(const Destination& where, const std::string& di
     }
     if (first == nullptr) first = &identity;
     RETURN_IF_ERROR(check_same_backup(where, directory, first->plan, identity.plan));  // OP2.
-    Result<BackupPart> part = BackupPart::open(repository, directory);
+    Result<BackupPart> part = open_part_through_link(repository, directory);
     note_loss(part.status());
     if (part.ok()) backup.parts.push_back(*std::move(part));
   }

@@ -32,6 +32,9 @@ class RemoteRepository final : public Repository {
   Result<bool> is_link(const std::string& path) override {
     return ask<bool>(RepositoryMessage::is_link, path);
   }
+  Result<std::string> resolve_links(const std::string& path) override {
+    return ask<std::string>(RepositoryMessage::resolve_links, path);
+  }
   Result<std::string> read(const std::string& path) override {
     return ask<std::string>(RepositoryMessage::read, path);
   }

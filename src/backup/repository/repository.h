@@ -80,6 +80,8 @@ class Repository {
   // The pieces and segments of a part that has a label, in order, without those that have been cut short.
   virtual Result<std::vector<std::string>> list_whole_files(const std::string& directory) = 0;
   virtual Result<bool> is_link(const std::string& path) = 0;
+  // The same place without links. A server returns `path` itself if that place is outside its directory.
+  virtual Result<std::string> resolve_links(const std::string& path) = 0;
   virtual Result<std::string> read(const std::string& path) = 0;
   virtual Result<std::vector<std::string>> read_pages(const std::string& directory,
                                                       const PieceChain& chain) = 0;

@@ -25,6 +25,7 @@ enum class RepositoryMessage : io::MessageType {
   list_whole_files,
   commit_part,
   add_record,
+  resolve_links,
 
   result = 64,
   refusal,  // A Code and a text.

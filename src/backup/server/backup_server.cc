@@ -9,7 +9,7 @@
 //   Calls                                                                     Who may
 //   List a directory, or the whole files of a part; say whether a name is a   storage, backup, administrator
 //   link; read a file, the pages of an extent, some shards of a segment, or
-//   some shards of a file of the archive
+//   some shards of a file of the archive; resolve the links in a path
 //   Append to a file of the archive; sync one                                 storage
 //   Advance, seal or commit a part; check a shard; mark or remove a part;     backup, administrator
 //   remove a file of the archive; add or remove a record or a tombstone
@@ -41,6 +41,7 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
     case RepositoryMessage::list:
     case RepositoryMessage::list_whole_files:
     case RepositoryMessage::is_link:
+    case RepositoryMessage::resolve_links:
       return io::Right::read_backups;
     case RepositoryMessage::append_to_archive:
     case RepositoryMessage::sync_archive:
@@ -81,6 +82,17 @@ Status refuse(io::Channel& channel, const Status& reason) {
 bool stays_inside(const std::string& path) {
   return path.starts_with('/') && (path + '/').find("/../") == std::string::npos &&
          path.find('\0') == std::string::npos;
+}
+
+// BS1.
+Result<std::string> resolve_links_within(Repository& repository, const std::string& directory,
+                                         Bytes request) {
+  ASSIGN_OR_RETURN(const std::string path, decode_fields<std::string>(request, "request to a backup server"));
+  if (!stays_inside(path))
+    return error(Code::invalid_argument, "{} leads out of the server's directory", path);
+  ASSIGN_OR_RETURN(const std::string root, repository.resolve_links(directory));
+  ASSIGN_OR_RETURN(const std::string place, repository.resolve_links(directory + path));
+  return encode_fields(place.starts_with(root + '/') ? place.substr(root.size()) : path);
 }
 
 }  // namespace
@@ -182,6 +194,8 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
       return call(&Repository::list_whole_files, request);
     case RepositoryMessage::is_link:
       return call(&Repository::is_link, request);
+    case RepositoryMessage::resolve_links:
+      return resolve_links_within(repository_, directory_, request);
     case RepositoryMessage::read:
       return call(&Repository::read, request);
     case RepositoryMessage::read_pages:
