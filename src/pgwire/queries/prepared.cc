@@ -39,12 +39,15 @@ void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Stateme
 
 bool Prepared::close_statement(std::string_view name) {
   const bool was_announced = name.empty() || std::erase(unannounced_, name) == 0;
+  // After a Close or a Parse, the client no longer means what a refusal would bring back.
+  if (!deallocated_.empty() && deallocated_.erase(name) > 0) closed_statements_.emplace_back(name);
   if (statements_.erase(name) == 0) return false;
   if (was_announced) closed_statements_.emplace_back(name);
   return true;
 }
 
 bool Prepared::deallocate(std::string_view name) {
+  if (!statements_.contains(name)) return false;
   if (!is_taken(name) || std::ranges::count(new_statements_, name) > 0) return close_statement(name);
   deallocated_.insert(statements_.extract(name));
   return true;
@@ -81,7 +84,7 @@ void Prepared::note_replies_dropped() {
   }
   closed_statements_.clear();
   for (std::string& name : new_statements_) {
-    if (closed_unheard_.contains(name) || deallocated_.contains(name)) statements_.erase(name);
+    if (closed_unheard_.contains(name)) statements_.erase(name);
     if (!is_taken(name)) continue;
     unannounced_.push_back(std::move(name));
     if (unannounced_.size() <= most_unannounced) continue;
@@ -90,7 +93,7 @@ void Prepared::note_replies_dropped() {
   }
   new_statements_.clear();
   statements_.merge(deallocated_);
-  CHECK(deallocated_.empty());  // Whatever had taken their names has gone.
+  CHECK(deallocated_.empty());  // A Parse closes its name first.
 }
 
 bool Prepared::is_taken(std::string_view name) const {
