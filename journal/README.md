@@ -176,6 +176,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [What became of each bug of 0.3.0](bug-outcomes.md)
 - [Where the manual of 0.3.0 contradicted itself](contradictions-of-the-manual.md)
 - [Two suspected losses that did not repeat](suspected-losses.md)
+- [Reruns of unexplained runs](reruns-of-unexplained-runs.md)
 
 ## Measuring, and what it found
 

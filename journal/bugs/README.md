@@ -434,6 +434,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Deferred keys were checked after all deferred triggers](sql-deferred-keys-came-last.md) |
 |  | [Rows of RETURN NEXT kept a label that the function then renamed](sql-label-of-a-returned-row.md) |
 |  | [Assigning a missing element broke a NOT NULL domain](sql-missing-element-was-checked.md) |
+|  | [A user's `digest` was not called, and a renamed function changed a dumped view](sql-names-of-functions.md) |
 
 ## Clients and the library
 
@@ -690,3 +691,4 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A new listener neither read a commit nor heard of it](notify-new-listener-missed-a-commit.md) |
 |  | [A COMMIT that got `53000` had sent its NOTIFY](notify-refused-but-delivered.md) |
 |  | [`UNLISTEN *; LISTEN jobs` in one transaction lost notifications](notify-renewal-lost-notifications.md) |
+|  | [An index that a trigger had spoiled under 0.3.0 stayed in use](repair-index-spoiled-by-a-trigger.md) |
