@@ -48,7 +48,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | log-5 | Fixed: [Without io_uring, sessions ended without `57P01`](bugs/wire-last-words-without-io-uring.md) |
 | log-11 | Fixed: [A full disk stopped a keeper whose files had been copied with holes](bugs/log-copy-with-holes.md) |
 | orders-8 | Fixed: [Two lost holders were not replaced if the log had filled the keepers' disks](bugs/log-spare-room-on-full-disks.md) |
-| outside-2 | Fixed: [A full btrfs stopped the keepers](bugs/log-full-btrfs.md) |
+| outside-2 | Fixed: [A full btrfs stopped the keepers](bugs/log-full-btrfs.md). Open in part, and the reported case fails: "log that was copied onto btrfs" |
 | outside-11 | Fixed: [A few passwords could be set, but not used](bugs/security-passwords-that-libpq-prepares.md) |
 | binding-3 | Fixed: [A prepared label outlasted its table's change](bugs/sql-label-outlasted-its-table.md) |
 | binding-4, upgrade-1 | Fixed: [The upgrade changed what views of 0.3.0 mean](bugs/sql-old-views-changed-their-meaning.md) |
@@ -185,7 +185,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | shares-1 | Fixed: [A standby's old snapshot unmasked a view behind a SECURITY DEFINER function](bugs/security-old-definitions-behind-a-definer.md) |
 | shares-2 | Fixed: [FOR KEY SHARE returned a row that it did not hold](bugs/txn-key-share-beside-a-dropped-foreign-key.md) |
 | shares-3 | Fixed: [A waiting LOCK IN EXCLUSIVE MODE made a payment fail](bugs/txn-exclusive-lock-deadlocks-a-payment.md) |
-| archive-1 | Fixed: [Expiry removed the log of backups on a disk that was not mounted](bugs/backup-log-of-an-unmounted-disk.md); [Expiry removed the log of backups that it could not see](bugs/backup-log-of-a-moved-backup.md). Open, no test: a copy that no command has seen |
+| archive-1 | Fixed: [Expiry removed the log of backups on a disk that was not mounted](bugs/backup-log-of-an-unmounted-disk.md); [Expiry removed the log of backups that it could not see](bugs/backup-log-of-a-moved-backup.md). Open: "a copy that no command has seen" |
 | archive-5 | Fixed: [The repair of the archive overlooked a file behind a short second copy](bugs/backup-lost-file-behind-a-second-copy.md); [The repair of the archive left log with too few copies](bugs/backup-repair-left-the-archive-thin.md) |
 | shares-4 | Fixed: [Beyond 32,768 holds, ROLLBACK TO did not free a row](bugs/txn-savepoint-among-many-holds.md) |
 | fitness-1 | Fixed: [Page stores that restarted deposed a sound primary](bugs/log-restarted-stores-deposed-the-primary.md) |
@@ -248,7 +248,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | known-57 | Open: "release without a proof" |
 | known-58 | Fixed: [A primary that crawled could stay for an hour if its standby had crawled too](bugs/failover-standby-that-has-crawled.md). Open in part, no test: a standby that has crawled three times |
 | known-71, known-72 | [Not reproduced](suspected-losses.md) |
-| known-73 to known-82 | Open and unexplained, no test: late payments, a crawling primary that stayed, a `status` that stayed Degraded, slow scans and commits, two hung loads, a backup server that ended at its start, and a late memory node under TLS |
+| known-73 to known-82 | Open and unexplained, no test: late payments, a crawling primary that stayed, a `status` that stayed Degraded, slow scans and commits, two hung loads, a backup server that ended at its start, and a late memory node under TLS. [Two of them repeat](reruns-of-unexplained-runs.md) |
 | known-83 | Fixed: [The simulation's operator vouched too readily](bugs/simulation-operator-vouched-too-readily.md) |
 | known-99 to known-108 | No bug: [figures of speed](figures-of-0.3.0.md#where-it-is-slower-than-we-aim-at) that break no promise |
 | known-47 | No bug: keepers refuse such redo, as `BadInput.IsRefusedWithAReasonAndChangesNothing` shows |
@@ -285,19 +285,30 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | failing-5 | Fixed: [After the upgrade, old rows broke a valid CHECK with `to_date` or `to_timestamp`](bugs/repair-to-date-was-not-in-doubt.md) |
 | failing-7 | Fixed: [Expiry failed where no empty file fitted](bugs/backup-expiry-without-room-for-a-mark.md) |
 | failing-8 | Fixed: [A command died of its own progress line](bugs/backup-output-on-a-full-disk.md) |
-| drivers-6 | Fixed: [Who had waited for a lock missed the holder's commit in its next transaction](bugs/txn-lock-as-a-barrier.md). Open in part, no test: the taker's other connections |
-| failing-6, failing-10 | Fixed: [A backup that was named by a link lost its base or its log](bugs/backup-named-by-a-link.md). Open, no test and no attempt: a link on a backup server |
+| drivers-6 | Fixed: [Who had waited for a lock missed the holder's commit in its next transaction](bugs/txn-lock-as-a-barrier.md). Open in part: "a row as a barrier" |
+| failing-6, failing-10 | Fixed: [A backup that was named by a link lost its base or its log](bugs/backup-named-by-a-link.md). Open, no test: a link out of a backup server's directory |
 | turns-1 to turns-5 | Fixed: [A STABLE function lost a partition in mid-statement](bugs/sql-stable-function-lost-a-partition.md); [TRUNCATE left rows that its transaction still saw](bugs/sql-truncate-beside-a-leaving-partition.md); [A child that was renumbered before its cascade counted as an orphan](bugs/sql-child-renumbered-before-its-cascade.md); [A cascade to a temporary table took the snapshot before LOCK](bugs/sql-snapshot-before-lock.md); [An upsert failed over a key that it did not need](bugs/sql-upsert-computed-an-unused-key.md) |
 | definitions-1 to definitions-8 | Fixed: [An unchecked element counted as being of its domain](bugs/sql-unchecked-elements.md); [ADD COLUMN broke a table with a stored cast of a ROW](bugs/sql-stored-row-was-too-short.md); [A column captured the name of a whole row](bugs/sql-column-captured-a-whole-row.md); [After ALTER TYPE, EXTRACT read the old type](bugs/sql-extract-kept-the-old-type.md); [Expired values held up the upgrade](bugs/repair-expired-values-held-up-the-upgrade.md). Open: "an old check that cannot be judged", "a label renamed after RETURN NEXT" |
 | seats-1 to seats-3 | [The first is fixed](bugs/log-damaged-control-file-and-a-power-cut.md), and [the fix that brought the others is undone](bugs/log-power-cut-after-a-second-restore.md) |
 | forced-1 to forced-7 | Fixed: [A change whose redo does not apply is lost with the last cache that has its page](bugs/repair-bad-redo-outlasts-the-caches.md); [The audit log cut a long refusal](bugs/rights-audit-cut-a-long-refusal.md); [A PREPARE that got `53000` existed](bugs/clients-refused-prepare.md); [A session that had outlived its password could set another](bugs/security-session-outlived-its-password.md); [ALTER TYPE with a volatile USING held the table from the start](bugs/schema-volatile-using-held-the-table.md). Open, no test: a refused DEALLOCATE of a statement of the protocol |
 | Reads on a standby | Not reproduced: in each of two recorded runs, one read under READ COMMITTED got `40001` |
-| copies-1 to copies-6 | Fixed: [A restore took a damaged first file of a timeline for the end](bugs/backup-damage-after-a-restart.md); [A new archive claimed to know the backups of 0.3.0](bugs/backup-new-archive-over-old-log.md); [A new archive missed backups that had expired](bugs/backup-expired-backups-in-a-new-archive.md); [A copied tombstone freed the log of an absent copy](bugs/backup-copied-tombstone.md); [One `--forget` freed every absent copy](bugs/backup-forgetting-one-copy.md). Open: ["copies at one mount point"](bugs/backup-copies-at-one-mount-point.md), and with no test, a needless `--forget` after 100 expiries |
-| seats-4 to seats-6 | Fixed: [A keeper that showed an epoch without its log hid that the epoch was lost](bugs/log-epoch-shown-without-its-log.md). Open, with no attempt: "old copy that has met the primary" |
-| stored-1 to stored-13 | Fixed: [Stored rows changed their meaning with their table's columns](bugs/sql-stored-rows-after-a-change-of-type.md); [An array of a domain lost the name of its OUT parameter](bugs/sql-array-output-lost-its-name.md). Open, with no attempt: ["stale keys of a whole row"](bugs/sql-stale-keys-of-a-whole-row.md), and [six more](bugs/sql-open-after-the-fixes-to-stored-rows.md) |
+| releases-1 to releases-4 | Fixed: [a new keeper's mark](bugs/backup-new-archive-over-old-log.md), [a spoiled index](bugs/repair-index-spoiled-by-a-trigger.md), [emptied files](bugs/backup-damage-after-a-restart.md). Open: "dumps of stored rows", "an old index on a date's field of a time" |
+| migrations-1 to migrations-4 | Fixed: [two bugs with names of functions](bugs/sql-names-of-functions.md). Open: "a view of whole rows", "a renamed regtype", and two differences without a test |
+| A crowd | Open and unexplained: beside a compilation on all cores, one payment of `test/operations/test_crowds.py` got `53200` |
+| copies-1 to copies-6 | Fixed: [A restore took a damaged first file of a timeline for the end](bugs/backup-damage-after-a-restart.md); [A new archive claimed to know the backups of 0.3.0](bugs/backup-new-archive-over-old-log.md); [A new archive missed backups that had expired](bugs/backup-expired-backups-in-a-new-archive.md); [A copied tombstone freed the log of an absent copy](bugs/backup-copied-tombstone.md); [One `--forget` freed every absent copy](bugs/backup-forgetting-one-copy.md). [Copies at one mount point](bugs/backup-copies-at-one-mount-point.md) are told apart on local disks |
+| seats-4 to seats-6 | Fixed: [A keeper that showed an epoch without its log hid that the epoch was lost](bugs/log-epoch-shown-without-its-log.md). So is [an old copy that has met the primary](bugs/log-old-copy-met-the-primary.md) |
+| stored-1 to stored-13 | Fixed: [Stored rows changed their meaning with their table's columns](bugs/sql-stored-rows-after-a-change-of-type.md); [An array of a domain lost the name of its OUT parameter](bugs/sql-array-output-lost-its-name.md). Open, with no attempt: ["stale keys of a whole row"](bugs/sql-stale-keys-of-a-whole-row.md), and [four of six more](bugs/sql-open-after-the-fixes-to-stored-rows.md) |
 
 ## What the latest recorded check covered
 
 It ran on 4dbd55f8 with three members of etcd: 184 faults, 329,613 commits and 479,439 reads, with no loss or wrong answer. It judged 97 promises, many only in part.
 It did not judge those that need a quiet machine or far more load (W11, B3, B6, C4, C5, N4, Q11), those whose case its loads do not bring about (I9, I14, H7 to H11, V1, M3 to M5, O5, S6, S7),
 nor most of those on backups, upgrades, the library and security. Other tests tried backups, drivers and the library.
+
+A narrower check ran on 9671624d, with the load and checker of the test of 0.3.0: 194 faults, 307,586 commits and 313,785 reads, with no loss or wrong answer.
+Single directed cases there tried H7 to H10, V1, M3, M4, B3 and C4, and parts of I9, H11, C5, O5, S6, S7 and N4. No recorded check has run on later code.
+
+## The reported cases on 9671624d
+
+Of 291, 283 pass unchanged. One shows the open part of outside-2. Six, of log-1, outside-1 and outside-8, now need the operator's confirmed `--trust-disk`, and pass with that step added.
+One of clients-1 gets `55000` while it still reads, where it allows that only when it resumes.

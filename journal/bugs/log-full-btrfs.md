@@ -27,5 +27,7 @@ btrfs neither checksums nor compresses such files. They have checksums of their 
 
 ## What remains
 
+The reported case copies the directories onto btrfs, so their files lack NOCOW. No node ends, but all keepers wait for room, and the case, which expects class 53, fails. Making such files anew at the start was not tried.
+
 A sync of the pages or of a directory that itself reports a full disk still halts the node, as it may on a thinly provisioned volume. Writes that had been accepted are then lost,
 and nothing says which. That was not seen. A keeper that is stopped while it waits for room exits with an error.

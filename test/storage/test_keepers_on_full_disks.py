@@ -10,7 +10,7 @@ import pytest
 
 from chaos.disks import BtrfsVolume, Volume
 from harness import eventually, noise
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 from harness.rig import Rig
 
 KEEPERS, STORES, PRIMARY = (1, 2, 3), (4, 5, 6, 7, 8), 11
@@ -118,3 +118,25 @@ def test_two_lost_holders_are_replaced_although_the_log_has_filled_the_keepers_d
             for turn in range(3000):
                 write(rig, turn, rows=rows)
     rig.sql_somewhere([PRIMARY], "UPDATE entry SET memo = 'again'", timeout_s=end - time.monotonic())
+
+
+@pytest.mark.slow
+@known_bug("log that was copied onto btrfs", strict=False)
+def test_a_full_btrfs_refuses_writes_to_a_log_that_was_copied_there(rig, mount):
+    disk = mount("shared", "700M", BtrfsVolume)
+    rig.data = {number: disk.data / str(number) for number in KEEPERS}
+    start(rig, "64MiB")
+    for number in KEEPERS:
+        rig.kill(number)
+        for segment in list(rig.data[number].glob("log/*.log")):
+            contents = segment.read_bytes()
+            segment.unlink()
+            segment.write_bytes(contents)
+        rig.start(number)
+        rig.wait_until_healthy(4)
+    subprocess.run(["dd", "if=/dev/zero", f"of={disk.root}/filler", "bs=1M", "conv=fsync"], capture_output=True, timeout=120)
+    with pytest.raises(psycopg.Error) as refusal:
+        for turn in range(2000):
+            write(rig, turn, first=turn * 300, rows=300)
+    disk.make_room()
+    assert (refusal.value.sqlstate or "").startswith("53")
