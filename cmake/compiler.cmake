@@ -4,6 +4,7 @@
 # (journal/build-time.md).
 set(SPILLWAY_SANITIZER "" CACHE STRING "Empty, address (with undefined), thread, or fuzzer (with address)")
 option(SPILLWAY_COMPILE_BY_FOLDER "Compile each folder of a layer as one unit" ON)
+option(SPILLWAY_WHOLE_PROGRAM "Optimise the program as a whole when it is linked. Without that it builds sooner" ON)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   message(FATAL_ERROR "Spillway needs Clang 19, not ${CMAKE_CXX_COMPILER}; see docs/guide/library.md")
@@ -42,9 +43,11 @@ elseif(SPILLWAY_SANITIZER STREQUAL "")
   add_compile_options(-O2 -DNDEBUG)
   # A payment crosses every layer, so the program is optimised as a whole when it is linked. The objects
   # hold machine code too, which spares the dozens of test programs that slow step.
-  set(SPILLWAY_WHOLE_PROGRAM_COMPILE_OPTIONS -flto=thin -ffat-lto-objects)
-  set(SPILLWAY_WHOLE_PROGRAM_LINK_OPTIONS -flto=thin LINKER:--fat-lto-objects LINKER:--thinlto-jobs=all
-                                          LINKER:--thinlto-cache-dir=${PROJECT_BINARY_DIR}/lto-cache)
+  if(SPILLWAY_WHOLE_PROGRAM)
+    set(SPILLWAY_WHOLE_PROGRAM_COMPILE_OPTIONS -flto=thin -ffat-lto-objects)
+    set(SPILLWAY_WHOLE_PROGRAM_LINK_OPTIONS -flto=thin LINKER:--fat-lto-objects LINKER:--thinlto-jobs=all
+                                            LINKER:--thinlto-cache-dir=${PROJECT_BINARY_DIR}/lto-cache)
+  endif()
   # Without it, base/preload.h fetches a line only for reading, so one that is then written crosses between cores
   # twice. Processors that lack the instruction pass over it.
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
