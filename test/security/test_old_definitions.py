@@ -1,4 +1,4 @@
-"""A right never counts for a definition that was replaced before it came (SR5 in src/sql/executor/session_rights.h)."""
+"""A right never counts for a definition that was replaced before it came (SR5 in src/sql/state/session_rights.h)."""
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg

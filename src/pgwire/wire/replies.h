@@ -8,7 +8,7 @@
 
 #include "base/preload.h"
 #include "pgwire/wire/requests.h"
-#include "sql/executor/client.h"
+#include "sql/state/client.h"
 #include "sql/types/encoding.h"
 #include "sql/types/time_zone.h"
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "sql/executor/client.h"
+#include "sql/state/client.h"
 
 namespace spillway::sql {
 

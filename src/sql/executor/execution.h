@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "spillway/transaction.h"
-#include "sql/executor/client.h"
 #include "sql/executor/scratch.h"
 #include "sql/expression/context.h"
+#include "sql/state/client.h"
 
 namespace spillway::sql {
 

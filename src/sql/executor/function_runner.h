@@ -6,9 +6,9 @@
 
 #include "sql/catalog/stored_function.h"
 #include "sql/catalog/table.h"
-#include "sql/executor/client.h"
 #include "sql/executor/spilling_list.h"
 #include "sql/expression/context.h"
+#include "sql/state/client.h"
 
 namespace spillway::sql {
 

@@ -9,8 +9,8 @@
 #include <optional>
 #include <vector>
 
-#include "sql/executor/client.h"
 #include "sql/executor/operations.h"
+#include "sql/state/client.h"
 
 namespace spillway::sql {
 

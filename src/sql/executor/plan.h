@@ -14,11 +14,11 @@
 #include "sql/executor/key_search.h"
 #include "sql/executor/plan_variants.h"
 #include "sql/executor/reference.h"
-#include "sql/executor/requirements.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/fingerprint.h"
 #include "sql/parser/parser.h"
 #include "sql/rows/index_format.h"
+#include "sql/state/requirements.h"
 #include "sql/types/enumeration.h"
 
 namespace spillway::sql {

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
-#include "sql/executor/session_rights.h"
 #include "sql/rows/index_format.h"
 #include "sql/rows/key_format.h"
+#include "sql/state/session_rights.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/types/compare.h"
 #include "sql/types/interrupts.h"

@@ -86,7 +86,8 @@ Completion Run::run(const Plan& plan, RowSink& sink) {
 
 Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters, RowSink& sink) {
   state_ = State::spent;
-  const StandbySession::SchemaScope schema(execution_.session().standby.get(), plan_.get());
+  const StandbySession::SchemaScope schema(execution_.session().standby.get(),
+                                           plan_ ? &plan_->schema : nullptr);
   std::shared_ptr<const Plan> variant;
   const absl::Cleanup finish = [this] { close(); };
   if (plan.variants) variant = plan.variants->choose(plan, execution_.session(), parameters);
@@ -112,7 +113,8 @@ void Run::end_like(const Run& other) {
 
 void Run::open(const Plan& plan, const Command& command) {
   state_ = State::spent;
-  const StandbySession::SchemaScope schema(execution_.session().standby.get(), plan_.get());
+  const StandbySession::SchemaScope schema(execution_.session().standby.get(),
+                                           plan_ ? &plan_->schema : nullptr);
   if (plan.variants) {
     CHECK(&command == plan.command.get());
     const std::shared_ptr<const Plan> variant =
@@ -142,7 +144,8 @@ void Run::open(const Plan& plan, const Command& command) {
 Completion Run::fetch(uint64_t max_rows, RowSink& sink) {
   if (state_ != State::open) fail(sqlstate::object_not_in_prerequisite_state, "the portal cannot be run");
   state_ = State::spent;  // For good, if a step throws.
-  const StandbySession::SchemaScope schema(execution_.session().standby.get(), plan_.get());
+  const StandbySession::SchemaScope schema(execution_.session().standby.get(),
+                                           plan_ ? &plan_->schema : nullptr);
   if (rows_) execution_.follow_time_zone();
   if (!std::exchange(has_started_, true) && !is_exhausted_) rows_->start();
   uint64_t count = 0;

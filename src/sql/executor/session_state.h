@@ -10,15 +10,15 @@
 #include "sql/activity/activity.h"
 #include "sql/catalog/catalog_view.h"
 #include "sql/catalog/search_path.h"
-#include "sql/executor/client.h"
 #include "sql/executor/cursors.h"
 #include "sql/executor/function_runner.h"
-#include "sql/executor/session_rights.h"
-#include "sql/executor/standby_session.h"
 #include "sql/executor/transaction_block.h"
 #include "sql/executor/workspace.h"
 #include "sql/expression/context.h"
 #include "sql/settings/settings.h"
+#include "sql/state/client.h"
+#include "sql/state/session_rights.h"
+#include "sql/state/standby_session.h"
 
 namespace spillway::sql {
 

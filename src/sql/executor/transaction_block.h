@@ -21,15 +21,15 @@
 #include "base/preload.h"
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/catalog_view.h"
-#include "sql/executor/advisory_holds.h"
 #include "sql/executor/captured_changes.h"
 #include "sql/executor/cursors.h"
-#include "sql/executor/exported_snapshots.h"
 #include "sql/executor/foreign_key_checks.h"
-#include "sql/executor/notifications.h"
 #include "sql/executor/portals.h"
 #include "sql/executor/trigger_queue.h"
 #include "sql/settings/settings.h"
+#include "sql/state/advisory_holds.h"
+#include "sql/state/exported_snapshots.h"
+#include "sql/state/notifications.h"
 
 namespace spillway::sql {
 

@@ -13,8 +13,6 @@
 #include "base/memory_budget.h"
 #include "io/environment.h"
 #include "io/tasks/task.h"
-#include "sql/executor/exported_snapshots.h"
-#include "sql/executor/notifications.h"
 #include "sql/executor/plan_variants.h"
 #include "sql/executor/row_shares.h"
 #include "sql/executor/scan_queue.h"
@@ -22,6 +20,8 @@
 #include "sql/executor/table_statistics.h"
 #include "sql/executor/temporary_space.h"
 #include "sql/feed/replication_slots.h"
+#include "sql/state/exported_snapshots.h"
+#include "sql/state/notifications.h"
 
 namespace spillway::sql {
 

@@ -8,8 +8,8 @@
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
-#include "sql/executor/silent_client.h"
 #include "sql/repair/rebuild.h"
+#include "sql/state/silent_client.h"
 
 namespace spillway::sql {
 

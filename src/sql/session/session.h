@@ -22,14 +22,14 @@
 
 #include "base/status.h"
 #include "sql/activity/activity.h"
-#include "sql/executor/client.h"
 #include "sql/executor/command.h"
-#include "sql/executor/notifications.h"
 #include "sql/executor/portals.h"
 #include "sql/session/engine.h"
 #include "sql/session/pipeline.h"
 #include "sql/session/recent_statements.h"
 #include "sql/session/statement.h"
+#include "sql/state/client.h"
+#include "sql/state/notifications.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {

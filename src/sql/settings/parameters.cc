@@ -45,7 +45,7 @@ std::string label(const Parameter&, std::string_view value) {
   return text;
 }
 
-// Whether the user may take it is not for the settings to say (SR3 in sql/executor/session_rights.h).
+// Whether the user may take it is not for the settings to say (SR3 in sql/state/session_rights.h).
 std::string name_of_role(const Parameter&, std::string_view value) { return std::string(value); }
 
 std::string boolean(const Parameter& parameter, std::string_view value) {

@@ -12,9 +12,9 @@
 #include <vector>
 
 #include "io/tasks/task.h"
-#include "sql/executor/silent_client.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
+#include "sql/state/silent_client.h"
 #include "txn/testing/test_database.h"
 
 namespace spillway::sql {

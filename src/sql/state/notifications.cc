@@ -1,4 +1,4 @@
-#include "sql/executor/notifications.h"
+#include "sql/state/notifications.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "sql/executor/advisory_holds.h"
+#include "sql/state/advisory_holds.h"
 
 #include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/executor/client.h"
+#include "sql/state/client.h"
 
 namespace spillway::sql {
 

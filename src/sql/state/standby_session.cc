@@ -1,7 +1,6 @@
-#include "sql/executor/standby_session.h"
+#include "sql/state/standby_session.h"
 
 #include "sql/catalog/engine_errors.h"
-#include "sql/executor/plan.h"
 #include "txn/api/read_replica.h"
 
 namespace spillway::sql {
@@ -28,9 +27,9 @@ void StandbySession::begin_inner_statement() {
   catalog_.advance_on_standby();
 }
 
-void StandbySession::SchemaScope::enter(const Plan* resumed) {
+void StandbySession::SchemaScope::enter(const std::shared_ptr<const Schema>* resumed) {
   outer_ = session_->catalog_.schema();
-  if (resumed != nullptr) session_->use_schema(resumed->schema);
+  if (resumed != nullptr) session_->use_schema(*resumed);
 }
 
 // A transaction with one snapshot has one schema, even if it has taken it within the scope.

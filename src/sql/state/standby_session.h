@@ -2,10 +2,10 @@
 //   SS1. A statement begins only after a barrier that was requested when its message had arrived.
 //   SS2. If that fails, so does the statement, and with that error: any other could stem from a stale schema.
 //        Only those go ahead that end a transaction or close something, since they read nothing.
-//   SS3. Under READ COMMITTED, a barrier also precedes each statement of a function that takes a snapshot of
-//   its own. SS4. Whenever a statement runs, the session has the schema of its snapshot. No lock holds a
-//   change up here, so
-//        a cursor's function would otherwise look for old rows in a new column.
+//   SS3. Under READ COMMITTED, a barrier also precedes each statement of a function that takes a snapshot
+//        of its own.
+//   SS4. Whenever a statement runs, the session has the schema of its snapshot. No lock holds a change up
+//        here, so a cursor's function would otherwise look for old rows in a new column.
 #pragma once
 
 #include <optional>
@@ -17,8 +17,6 @@
 
 namespace spillway::sql {
 
-struct Plan;
-
 class StandbySession {
  public:
   StandbySession(ReadBarrier& barrier, CatalogView& catalog, Transaction& transaction)
@@ -28,8 +26,9 @@ class StandbySession {
   // where `session` is null.
   class SchemaScope {
    public:
-    // `resumed` is the plan of a statement that has taken its snapshot earlier, and now goes on.
-    explicit SchemaScope(StandbySession* session, const Plan* resumed = nullptr) : session_(session) {
+    // `resumed` is the schema of a statement that has taken its snapshot earlier, and now goes on.
+    explicit SchemaScope(StandbySession* session, const std::shared_ptr<const Schema>* resumed = nullptr)
+        : session_(session) {
       if (session != nullptr) [[unlikely]] {
         enter(resumed);
       }
@@ -43,7 +42,7 @@ class StandbySession {
     }
 
    private:
-    void enter(const Plan* resumed);
+    void enter(const std::shared_ptr<const Schema>* resumed);
 
     StandbySession* const session_;
     std::shared_ptr<const Schema> outer_;

@@ -1,4 +1,4 @@
-#include "sql/executor/exported_snapshots.h"
+#include "sql/state/exported_snapshots.h"
 
 #include <fmt/format.h>
 

@@ -21,8 +21,8 @@
 
 #include "sql/catalog/catalog_view.h"
 #include "sql/catalog/rights.h"
-#include "sql/executor/requirements.h"
 #include "sql/settings/settings.h"
+#include "sql/state/requirements.h"
 
 namespace spillway::sql {
 

@@ -1,4 +1,4 @@
-#include "sql/executor/session_rights.h"
+#include "sql/state/session_rights.h"
 
 #include <absl/cleanup/cleanup.h>
 
