@@ -11,6 +11,8 @@ from pathlib import Path
 from harness import Cluster, eventually
 from harness.rig import private_network
 
+from .churn import churn, churning, create_churn, rounds_done
+from .definitions import write_definitions
 from .history import write_history
 from .objects import write_objects
 
@@ -34,7 +36,10 @@ def write(directory):
         cluster.sql("CREATE TABLE note (id serial PRIMARY KEY, body text DEFAULT 'none')")
         cluster.sql("CREATE USER clerk PASSWORD 'counting-house'")
         write_objects(cluster)
+        create_churn(cluster)
         write_history(cluster)
+        write_definitions(cluster)
+        rounds = {}
         for stage in STAGES:
             if stage == "archive":  # A time to restore to, well clear of the commits on either side.
                 time.sleep(1)
@@ -43,10 +48,13 @@ def write(directory):
             with cluster.connect() as connection, connection.cursor().copy("COPY entry FROM STDIN") as copy:
                 for row in entries(stage)[-600:]:
                     copy.write_row(row)
+            churn(cluster)
+            rounds[stage] = rounds_done(cluster)
             cluster.sql("INSERT INTO note (body) VALUES (%s)", (f"the end of stage {stage}",))
             if stage == "archive":
                 break
-            cluster.run("backup", "--to", directory / "backups" / stage, "--incremental")
+            with churning(cluster):
+                cluster.run("backup", "--to", directory / "backups" / stage, "--incremental")
             cluster.run("down")
             cluster.up()
             eventually(lambda: cluster.status()["health"] == "healthy")
@@ -55,8 +63,10 @@ def write(directory):
             for node in cluster.nodes("standby") + cluster.nodes("storage") + cluster.nodes("primary"):
                 cluster.signal(node["name"], signal.SIGKILL)
         cluster.run("down")
+        (directory / "rounds.json").write_text(json.dumps(rounds))
         with tarfile.open(HERE / f"{sys.argv[1]}-{sys.argv[2]}.tar.xz", "w:xz", preset=9) as fixture:
             fixture.add(directory / "times.json", "times.json")
+            fixture.add(directory / "rounds.json", "rounds.json")
             fixture.addfile(tarfile.TarInfo("has-objects"))
             for name, path in dict(cluster=cluster.directory, backups=directory / "backups", archive=directory / "archive").items():
                 fixture.add(path, name, filter=lambda file: None if file.name.endswith((".pid", ".tmp")) or "/logs/" in file.name else file)

@@ -5,10 +5,12 @@ from backup.tools import is_archived
 from harness import Cluster, eventually, run_spillway
 from harness.marks import needs_root
 
+from .churn import check_churn
+from .definitions import check_definitions
 from .fixture import STAGES, entries
 from .history import check_history
 from .objects import check_feed, check_objects
-from .unpacked import has_history, has_objects, old_cluster, time_after
+from .unpacked import has_definitions, has_history, has_objects, old_cluster, rounds_before, time_after
 
 
 def restored(*source):
@@ -22,6 +24,9 @@ def check(old, cluster, stage, later_notes=()):
         check_history(cluster)
     if has_objects(old):
         check_objects(cluster)
+    if has_definitions(old):
+        check_definitions(cluster)
+        check_churn(cluster, rounds_before(old, stage))
     rows = entries(stage)
     with cluster.connect(user="clerk", password="counting-house") as clerk:
         assert clerk.execute("SELECT id, stage, amount::text, memo FROM entry ORDER BY id").fetchall() == rows
@@ -49,7 +54,7 @@ def test_an_old_backup_says_why_no_keepers_can_confirm_the_end_of_its_archive(ol
     assert checked.returncode == 1 and "does not name them" in checked.stdout + checked.stderr
 
 
-@pytest.mark.parametrize("old", ["b691af1-killed", "b691af1-stopped", "f4e54188-killed", "f4e54188-stopped"], indirect=True)
+@pytest.mark.parametrize("old", ["b691af1-killed", "b691af1-stopped", "f4e54188-killed", "f4e54188-stopped", "2e74e7a8-killed"], indirect=True)
 def test_an_archive_is_restored_to_a_time(old):
     with restored("--from", old / "backups" / "full", "--from-archive", old / "archive", "--until", time_after(old, "incremental")) as copy:
         check(old, copy, "incremental")
@@ -79,4 +84,4 @@ def test_a_cluster_opens_and_goes_on_with_its_backups_and_its_archive(old):
 
 
 def test_this_release_can_be_told_from_the_earlier_ones():
-    assert not {"0.1.0", "0.2.0", "0.3.0"} & set(run_spillway("--version").stdout.split())
+    assert not {"0.1.0", "0.2.0", "0.3.0", "0.4.0"} & set(run_spillway("--version").stdout.split())

@@ -20,6 +20,16 @@ def has_objects(old: Path) -> bool:
     return (old / "has-objects").exists()
 
 
+def has_definitions(old: Path) -> bool:
+    """Whether it holds what definitions.py and churn.py write. Those before 0.4.0 do not."""
+    return (old / "rounds.json").exists()
+
+
+def rounds_before(old: Path, stage: str) -> int:
+    """How many rounds of churn.py were committed before that stage ended."""
+    return int(json.loads((old / "rounds.json").read_text())[stage])
+
+
 def time_after(old: Path, stage: str) -> str:
     """A time at which the database held just that stage."""
     return str(json.loads((old / "times.json").read_text())[stage])
