@@ -153,6 +153,13 @@ def test_a_payment_whose_answer_is_lost_is_posted_once(postgres):
     assert (result["exit"], result["in_doubt"], result["already_posted"]) == (0, 3, 3), result
 
 
+def test_it_goes_on_if_it_then_loses_the_connection_at_the_rollback(postgres):
+    lose_commits = first_commits_get(b"", 3)
+    with tampering(postgres, reply=lambda answered: b"" if b"ROLLBACK" in answered else lose_commits(answered)) as dsn:
+        result = run(dsn, timeout_ms=60_000)
+    assert (result["exit"], result["already_posted"]) == (0, 3), result
+
+
 REFUSAL = b"E\0\0\0\x0cC53200\0\0" + b"Z\0\0\0\x05I"
 LIES = {
     "refused payment was posted": {"reply": first_commits_get(REFUSAL, 1)},

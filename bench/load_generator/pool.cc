@@ -65,7 +65,9 @@ void Pool::serve() {
   // Unbounded: fill() has a deadline, after which the pool is started or destroyed.
   if (!ensure_connected(client).ok() || !has_started_.wait(io::no_deadline).ok()) return;
   while (const std::optional<Job> job = take_job(client)) {
-    if (!perform(client, *job) && (!back_off().ok() || !ensure_connected(client).ok())) return;
+    // A payment that was posted already is done, even if the ROLLBACK after it has cost the connection.
+    if (perform(client, *job) && client.link) continue;
+    if (!back_off().ok() || !ensure_connected(client).ok()) return;
   }
   io::sleep_until(end_).ignore();  // A crowd that is leaving would disturb the last transactions.
 }
