@@ -91,6 +91,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<KeyHint> hints;                                 // Known from the parameters alone.
   std::vector<uint32_t> hinted_parameters;                    // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
+  bool changes_rows = false;   // It has an INSERT, UPDATE, DELETE or MERGE.
   bool needs_view = false;
   // It calls a stored function or fires a trigger, whose statements may read and write any table. So it runs
   // only on the task of its session, and each row is written whole before the next is computed.

@@ -8,39 +8,30 @@
 #include "sql/executor/plan.h"
 #include "sql/executor/query.h"
 #include "sql/executor/session_state.h"
-#include "sql/executor/workspace.h"
+#include "sql/executor/tuple_store.h"
 
 namespace spillway::sql {
 namespace {
 
-class KeptRows final : public Rows, public RowSink {
+class KeptRows final : public Rows {
  public:
-  KeptRows(Workspace& workspace, std::span<Value> current) : memory_(workspace), current_(current) {}
+  KeptRows(Execution& execution, std::span<Value> current)
+      : store_(execution, current.size()), current_(current) {}
 
-  void row(std::span<const Value> values) override {
-    ++count_;
-    for (const Value value : values) {
-      memory_.use(2 * sizeof value + (value.has_bytes() ? value.bytes().size() : 0),
-                  "a result that is fetched in parts");
-      values_.push_back(value.copy_to(arena_));
-    }
-  }
+  RowSink& sink() { return store_; }
 
-  void start() override { position_ = 0; }
+  void start() override { reader_.seek(0); }
 
   bool next() override {
-    if (position_ == count_) return false;
-    std::copy_n(values_.data() + position_++ * current_.size(), current_.size(), current_.begin());
+    if (reader_.is_at_end()) return false;
+    reader_.read(current_.data());
     return true;
   }
 
  private:
-  MemoryGrant memory_;
+  TupleStore store_;
+  TupleStore::Reader reader_{store_};
   std::span<Value> current_;
-  Arena arena_;
-  std::vector<Value> values_;
-  size_t count_ = 0;  // Of rows, which may have no columns.
-  size_t position_ = 0;
 };
 
 }  // namespace
@@ -94,14 +85,25 @@ Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters,
   const Plan& chosen = variant ? *variant : plan;
   execution_.borrow_scratch(chosen);
   start(chosen, parameters);
-  const std::optional<Completion> listed =
-      chosen.operations ? chosen.operations->run(execution_, sink) : std::nullopt;
-  completion_ = listed ? *listed : chosen.command->run(execution_, sink);
-  execution_.session().block.finish_statement(execution_);
+  if (chosen.changes_rows && chosen.command->columns()) {  // U3.
+    kept_row_.resize(chosen.command->columns()->size());
+    KeptRows kept(execution_, kept_row_);
+    run_to_end(chosen, kept.sink());
+    while (kept.next()) sink.row(kept_row_);
+  } else {
+    run_to_end(chosen, sink);
+  }
   is_exhausted_ = true;
   // Asking for more rows is no error, and neither is running an empty statement again.
   if (plan.command->columns() || completion_.verb.empty()) state_ = State::open;
   return completion_;
+}
+
+void Run::run_to_end(const Plan& plan, RowSink& sink) {
+  const std::optional<Completion> listed =
+      plan.operations ? plan.operations->run(execution_, sink) : std::nullopt;
+  completion_ = listed ? *listed : plan.command->run(execution_, sink);
+  execution_.session().block.finish_statement(execution_);
 }
 
 void Run::end_like(const Run& other) {
@@ -131,8 +133,8 @@ void Run::open(const Plan& plan, const Command& command) {
     completion_ = Query::completion(0);
   } else {
     kept_row_.resize(command.columns()->size());
-    auto kept = std::make_unique<KeptRows>(execution_.workspace(), kept_row_);
-    completion_ = command.run(execution_, *kept);
+    auto kept = std::make_unique<KeptRows>(execution_, kept_row_);
+    completion_ = command.run(execution_, kept->sink());
     execution_.session().block.finish_statement(execution_);
     rows_ = std::move(kept);
     row_ = kept_row_;

@@ -3,6 +3,8 @@
 //   U1. A query is computed only as far as it is fetched. Any other statement runs to its end when
 //       it is opened, and its rows are kept.
 //   U2. A query that is bound sees the rows of that moment, however much later it runs.
+//   U3. A statement that changes rows gives its first row only once all its checks and triggers have passed.
+//       A client that takes the id from RETURNING for its answer would otherwise report a payment that failed.
 #pragma once
 
 #include <cstdint>
@@ -65,6 +67,7 @@ class Run {
  private:
   void fetch_hints(const Plan& plan) const;
   void start(const Plan& plan, std::span<const Value> parameters);
+  void run_to_end(const Plan& plan, RowSink& sink);
   void close();
 
   State state_ = State::ready;

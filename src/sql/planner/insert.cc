@@ -151,6 +151,7 @@ class InsertPlanner {
     if (table_.is_partitioned()) plan_routing();
     if (parts_.on_conflict) look_ahead_for_conflicts(*parts_.on_conflict);
     planner_.plan().writes_as = "INSERT";
+    planner_.plan().changes_rows = true;
     return std::make_unique<Insertion>(std::move(parts_));
   }
 

@@ -77,6 +77,7 @@ std::unique_ptr<Command> plan_merge(const ast::MergeStmt& merge, Planner& planne
   parts.join = plan_joins(from, {}, planner).root;
   planner.plan().needs_view = true;
   planner.plan().writes_as = "MERGE";
+  planner.plan().changes_rows = true;
   return std::make_unique<Merge>(std::move(parts));
 }
 

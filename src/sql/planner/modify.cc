@@ -135,6 +135,7 @@ class ModificationPlanner {
                                   std::ranges::any_of(parts.primary_key, may_wait);
     planner_.plan().changed_rows.push_back(parts.lock.slots().first);
     planner_.plan().writes_as = parts.change ? "UPDATE" : "DELETE";
+    planner_.plan().changes_rows = true;
     return std::make_unique<Modification>(std::move(parts));
   }
 

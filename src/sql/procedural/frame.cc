@@ -8,7 +8,7 @@
 #include "sql/catalog/renamed_labels.h"
 #include "sql/executor/key_batch.h"
 #include "sql/executor/operation_list.h"
-#include "sql/executor/operators/tuple_store.h"
+#include "sql/executor/tuple_store.h"
 #include "sql/expression/arrays.h"
 #include "sql/procedural/changed_rows.h"
 #include "sql/statements/held_cursor.h"

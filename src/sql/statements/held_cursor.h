@@ -3,7 +3,7 @@
 #pragma once
 
 #include "sql/executor/command.h"
-#include "sql/executor/operators/tuple_store.h"
+#include "sql/executor/tuple_store.h"
 
 namespace spillway::sql {
 

@@ -5,8 +5,8 @@
 #include <list>
 
 #include "sql/executor/explanation.h"
-#include "sql/executor/operators/tuple_store.h"
 #include "sql/executor/query.h"
+#include "sql/executor/tuple_store.h"
 #include "sql/rows/key_format.h"
 #include "sql/types/hash_table.h"
 

@@ -5,8 +5,8 @@
 #include "sql/catalog/renamed_labels.h"
 #include "sql/executor/explanation.h"
 #include "sql/executor/function_runner.h"
-#include "sql/executor/operators/tuple_store.h"
 #include "sql/executor/session_state.h"
+#include "sql/executor/tuple_store.h"
 #include "sql/types/interrupts.h"
 
 namespace spillway::sql {

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "sql/executor/explanation.h"
-#include "sql/executor/operators/tuple_store.h"
+#include "sql/executor/tuple_store.h"
 #include "sql/types/compare.h"
 
 namespace spillway::sql {

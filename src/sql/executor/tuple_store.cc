@@ -1,4 +1,4 @@
-#include "sql/executor/operators/tuple_store.h"
+#include "sql/executor/tuple_store.h"
 
 #include <absl/cleanup/cleanup.h>
 
