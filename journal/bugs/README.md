@@ -435,6 +435,11 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Rows of RETURN NEXT kept a label that the function then renamed](sql-label-of-a-returned-row.md) |
 |  | [Assigning a missing element broke a NOT NULL domain](sql-missing-element-was-checked.md) |
 |  | [A user's `digest` was not called, and a renamed function changed a dumped view](sql-names-of-functions.md) |
+|  | [A write that failed had already sent its RETURNING rows](sql-failed-write-returned-rows.md) |
+|  | [A name in a literal of a view missed a rename, and then meant another object](sql-names-in-literals.md) |
+|  | [DROP COLUMN CASCADE dropped a view that used only the whole row](sql-view-of-whole-rows.md) |
+|  | [An error could quote a row that a view leaves out](sql-no-security-barrier.md) |
+|  | [A dump that used `digest` did not restore into PostgreSQL](sql-dump-with-digest.md) |
 
 ## Clients and the library
 

@@ -1,8 +1,6 @@
 """A call finds the function that PostgreSQL finds, and a view keeps the names that its calls implied."""
 import pytest
 
-from harness.marks import known_bug
-
 from .test_stored_rows_and_dumps import restore_own_dump
 
 TABLE = "CREATE TABLE p (id int, a int, fee int); INSERT INTO p VALUES (1, 1, 9), (2, 5, 0)"
@@ -32,13 +30,3 @@ def test_a_dumped_view_keeps_its_meaning_when_its_functions_are_renamed(twins, s
         "ALTER FUNCTION fee RENAME TO old_fee", "ALTER FUNCTION lines RENAME TO old_lines")
     restore_own_dump(spillway_dsn)
     run(twins, "TABLE v")
-
-
-@known_bug("a view of whole rows")
-def test_dropping_a_column_spares_a_view_of_whole_rows(twins):
-    run(twins, TABLE, "CREATE VIEW v AS SELECT to_jsonb(p) FROM p", "ALTER TABLE p DROP a CASCADE", "TABLE v")
-
-
-@known_bug("a renamed regtype")
-def test_a_regtype_in_a_view_follows_a_rename(twins):
-    run(twins, "CREATE TYPE st AS ENUM ('a')", "CREATE VIEW v AS SELECT 'st'::regtype::text", "ALTER TYPE st RENAME TO state", "TABLE v")

@@ -96,11 +96,6 @@ def test_a_row_in_from_is_printed_with_the_names_that_the_view_knows(twins, call
     assert outcome_of(twins.spillway, Statement(printed.decode())).rows == [[b"1"]], printed
 
 
-@known_bug("no security barrier")
-def test_a_view_can_be_a_security_barrier(twins):
-    twins.check("CREATE VIEW v WITH (security_barrier) AS SELECT 1 AS a")
-
-
 @pytest.mark.parametrize("result, step", [("SETOF s", "NEXT 'a'::s"), ("SETOF s[]", "NEXT ARRAY['a'::s, NULL]"),
                                           ("TABLE (n int, l s)", "QUERY SELECT 1, 'a'::s")])
 @pytest.mark.parametrize("query", ["SELECT g()::text", "SELECT x::text FROM g() x"])

@@ -90,10 +90,11 @@ void get_layout(Decoder& in, Table& table) {
 
 // A name that means nothing stays, and is looked up when it is used.
 void link(std::string& text, const IdsByName& relations) {
-  if (sequence_of_default(text) || !may_have_relation_literals(text)) return;
+  if (sequence_of_default(text) || !may_have_name_literals(text)) return;
   const StoredExpression stored(text);
   Respellings ids;
-  for_each_relation_literal(stored.node(), [&](const ast::Literal& literal) {
+  for_each_name_literal(stored.node(), [&](const ast::Literal& literal, TypeId kind) {
+    if (kind != TypeId::regclass) return;
     try {
       const QualifiedName name = read_qualified_name(literal.text);
       const auto found = relations.find(name.name);

@@ -170,7 +170,8 @@ void fields(auto& io, MaybeConst<RowBinding> auto& binding) { io(binding.definit
 
 void fields(auto& io, MaybeConst<StoredView> auto& view) {
   io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets);
-  io.in_one_byte(view.is_mergeable, view.has_standard_rows, view.is_marked_unknown_author);
+  io.in_one_byte(view.is_mergeable, view.has_standard_rows, view.is_marked_unknown_author,
+                 view.is_security_barrier);
   if (!view.has_standard_rows) return;
   for (auto& column : view.columns) io(column.domain);
 }
@@ -197,8 +198,8 @@ struct Writer {
   void unless_empty(const auto& list) {
     if (!list.empty()) put(list);
   }
-  void in_one_byte(bool first, bool second, bool third = false) {
-    out.put<uint8_t>((first ? 1 : 0) | (second ? 2 : 0) | (third ? 4 : 0));
+  void in_one_byte(bool first, bool second, bool third = false, bool fourth = false) {
+    out.put<uint8_t>((first ? 1 : 0) | (second ? 2 : 0) | (third ? 4 : 0) | (fourth ? 8 : 0));
   }
 
   void put(bool flag) { out.put<uint8_t>(flag); }

@@ -11,15 +11,22 @@ namespace spillway::sql {
 
 namespace {
 
-// Null unless the node takes an operand as a regclass.
-const ast::Expr* relation_operand(const ast::Expr& node) {
-  if (const auto* cast = node.as<ast::TypeCast>()) {
-    return cast->type.name.name == "regclass" && !cast->type.is_array ? cast->operand : nullptr;
+struct NameOperand {
+  const ast::Expr* value = nullptr;  // Null unless the node takes an operand as regclass or one of its kin.
+  TypeId kind = TypeId::regclass;
+};
+
+NameOperand name_operand(const ast::Expr& node) {
+  if (const auto* cast = node.as<ast::TypeCast>(); cast != nullptr && !cast->type.is_array) {
+    for (const TypeId kind :
+         {TypeId::regclass, TypeId::regtype, TypeId::regnamespace, TypeId::regproc, TypeId::regprocedure}) {
+      if (cast->type.name.name == to_string(Type(kind))) return {cast->operand, kind};
+    }
   }
   const auto* call = node.as<ast::FunctionCall>();
-  if (call == nullptr || call->arguments.empty()) return nullptr;
+  if (call == nullptr || call->arguments.empty()) return {};
   const std::string_view name = call->name.name;
-  return name == "nextval" || name == "currval" || name == "setval" ? &call->arguments.front() : nullptr;
+  return {name == "nextval" || name == "currval" || name == "setval" ? &call->arguments.front() : nullptr};
 }
 
 }  // namespace
@@ -34,18 +41,19 @@ StoredExpression::StoredExpression(const std::string& text, ParseTree::Origin or
   }
 }
 
-void for_each_relation_literal(const ast::Expr& expression,
-                               absl::FunctionRef<void(const ast::Literal&)> visit) {
+void for_each_name_literal(const ast::Expr& expression,
+                           absl::FunctionRef<void(const ast::Literal&, TypeId)> visit) {
   walk(expression, [&](const ast::Expr& node) {
-    const ast::Expr* operand = relation_operand(node);
+    const auto [operand, kind] = name_operand(node);
     const auto* literal = operand == nullptr ? nullptr : operand->as<ast::Literal>();
-    if (literal != nullptr && literal->kind == ast::Literal::Kind::string) visit(*literal);
+    if (literal != nullptr && literal->kind == ast::Literal::Kind::string) visit(*literal, kind);
     return true;
   });
 }
 
-bool may_have_relation_literals(std::string_view text) {
-  return text.find("val('") != std::string_view::npos || text.find("regclass)") != std::string_view::npos;
+bool may_have_name_literals(std::string_view text) {
+  return std::ranges::any_of(std::array{"val('", " reg", ".reg"},
+                             [&](const char* sign) { return text.find(sign) != std::string_view::npos; });
 }
 
 std::string text_of(ObjectId id) { return std::to_string(static_cast<uint32_t>(id)); }
@@ -102,9 +110,10 @@ void add_dependencies(ObjectAddress from, const std::string& text, std::set<Obje
     if (id) found.insert({from, {*id}});
   };
   if (const std::optional<ObjectId> sequence = sequence_of_default(text)) return add(sequence);
-  if (!may_have_relation_literals(text) && text.find("pg_catalog.\"") == std::string::npos) return;
+  if (!may_have_name_literals(text) && text.find("pg_catalog.\"") == std::string::npos) return;
   const StoredExpression stored(text);
-  for_each_relation_literal(stored.node(), [&](const ast::Literal& literal) { add(id_in(literal.text)); });
+  for_each_name_literal(stored.node(),
+                        [&](const ast::Literal& literal, TypeId /*kind*/) { add(id_in(literal.text)); });
   for_each_type_name(stored.node(), [&](const ast::TypeName& type) { add(stored_type_id(type.name)); });
   walk(stored.node(), [&](const ast::Expr& node) {
     if (const auto* call = node.as<ast::FunctionCall>()) add(stored_type_id(call->name));

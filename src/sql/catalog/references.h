@@ -1,5 +1,5 @@
-// Stored SQL that names a relation in a literal, as nextval('invoice_id_seq') and 'invoice'::regclass do, has
-// the relation's id in place of that name: nextval('16390'). So it follows a rename, means the same under any
+// Stored SQL that names a user's object in a literal, as nextval('invoice_id_seq') and 'mood'::regtype do, has
+// the object's id in place of that name: nextval('16390'). So it follows a rename, means the same under any
 // search path, and never draws from a new sequence that has taken the name.
 #pragma once
 
@@ -29,12 +29,12 @@ class StoredExpression {
   ParseTree tree_;
 };
 
-// Calls `visit` for each such literal. As in PostgreSQL, nextval('name'::text) is none: it asks for whichever
-// sequence has that name at the time.
-void for_each_relation_literal(const ast::Expr& expression,
-                               absl::FunctionRef<void(const ast::Literal&)> visit);
+// Calls `visit` for each such literal that a cast or a sequence's function takes, with regclass or one of its kin.
+// As in PostgreSQL, nextval('name'::text) is none: it asks for whichever sequence has that name at the time.
+void for_each_name_literal(const ast::Expr& expression,
+                           absl::FunctionRef<void(const ast::Literal&, TypeId)> visit);
 // False spares nearly all stored text the parser.
-bool may_have_relation_literals(std::string_view text);
+bool may_have_name_literals(std::string_view text);
 
 std::string text_of(ObjectId id);
 // Nothing if the text is a name.

@@ -62,9 +62,11 @@ struct StoredView final : ObjectOfKind<StoredView, ObjectKind::view> {
   std::vector<RelationBinding> bindings;
   std::vector<TypeBinding> types;
   std::vector<RowBinding> rows;
-  std::vector<uint32_t> id_offsets;  // Of the literals in the query that hold a relation's id (references.h).
+  std::vector<uint32_t> id_offsets;  // Of the literals in the query that hold an id (references.h).
   // It only joins, filters and computes, so its tables may be joined as part of the query that reads it.
   bool is_mergeable = false;
+  // No condition of its reader that could fail, or call a user's function, meets a row that it leaves out.
+  bool is_security_barrier = false;
   // Otherwise 0.3.0 has made it, and its query keeps the meaning that it had there: in VALUES, t.* is one
   // value; the name of a function in FROM that gives one column is that column; a whole row has no named
   // type.

@@ -99,6 +99,8 @@ void alter_table(const ast::AlterTableStmt& statement, Execution& execution) {
     const auto* rename = action.as<ast::Rename>();
     if (rename != nullptr && rename->kind == ast::Rename::Kind::column)
       return rename_view_column(*view, *rename, session);
+    if (const auto* set = action.as<ast::SetStorageOptions>(); set != nullptr && !set->is_unlogged)
+      return set_view_options(*view, statement.actions, session);
   }
   require_type(*holder, name, statement.type);
   const auto table = std::static_pointer_cast<const Table>(holder);

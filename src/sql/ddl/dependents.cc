@@ -8,6 +8,7 @@
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/table_draft.h"
+#include "sql/planner/view_columns.h"
 
 namespace spillway::sql {
 
@@ -75,8 +76,12 @@ SqlError refusal_to_drop(std::string_view what) {
 
 class Dropper {
  public:
-  Dropper(SessionState& session, std::span<const ObjectAddress> targets, bool cascade)
-      : session_(session), cascade_(cascade), unvisited_(targets.begin(), targets.end()) {
+  Dropper(SessionState& session, std::span<const ObjectAddress> targets, bool cascade,
+          std::shared_ptr<const Schema> with_column)
+      : session_(session),
+        cascade_(cascade),
+        with_column_(std::move(with_column)),
+        unvisited_(targets.begin(), targets.end()) {
     for (const ObjectAddress target : targets) {
       if (target.column == 0 && schema().object(target.id)) objects_.insert(target.id);
       if (schema().holder_of(target.id) == nullptr) gone_.insert(target.id);
@@ -106,9 +111,29 @@ class Dropper {
     return cascade_ || dependency.kind != DependencyKind::normal;
   }
 
+  // A view's dependencies list every column of a whole row that it reads, since none of them may be retyped.
+  bool outlives(const Object& dependent, ObjectAddress target) const {
+    const StoredView* view = view_in(dependent);
+    if (view == nullptr || target.column == 0) return false;
+    CHECK(with_column_ != nullptr);
+    Plan scratch;
+    session_.set_context_of(scratch);
+    scratch.schema = with_column_;
+    const ColumnNeed need = need_of_column(*view, target, scratch);
+    if (need != ColumnNeed::by_place || !cascade_) return need == ColumnNeed::none;
+    SqlError error(
+        sqlstate::feature_not_supported,
+        fmt::format(
+            R"(dropping a column while view "{}" uses the fields of its table's row type is not supported)",
+            dependent.name));
+    error.hint = "Drop the view first, and create it again afterwards.";
+    throw error;
+  }
+
   void visit(ObjectAddress target, const Object& dependent) {
     check_for_interrupts();
     std::vector<ObjectDependency> dependencies = dependencies_on(target, dependent);
+    if (!dependencies.empty() && outlives(dependent, target)) return;
     if (std::ranges::any_of(dependencies, [this](const ObjectDependency& each) { return takes(each); })) {
       // While we wait, it may be dropped, or cease to depend on the target.
       const auto locked = session_.catalog.lock(dependent.id, LockMode::exclusive, Sequences::lock);
@@ -212,6 +237,7 @@ class Dropper {
 
   SessionState& session_;
   const bool cascade_;
+  const std::shared_ptr<const Schema> with_column_;
   std::vector<ObjectAddress> unvisited_;
   std::set<ObjectId> gone_;                   // Targets that another session has dropped already.
   std::set<ObjectId> objects_;                // All that go as a whole. They are locked.
@@ -222,8 +248,8 @@ class Dropper {
 }  // namespace
 
 void drop_with_dependents(SessionState& session, std::span<const ObjectAddress> targets, bool cascade,
-                          std::string_view what) {
-  Dropper(session, targets, cascade).run(what);
+                          std::string_view what, std::shared_ptr<const Schema> with_column) {
+  Dropper(session, targets, cascade, std::move(with_column)).run(what);
 }
 
 void require_no_view_on(const Schema& schema, ObjectAddress column) {

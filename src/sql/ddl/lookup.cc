@@ -7,12 +7,14 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/functions.h"
+#include "sql/ddl/name_literals.h"
 #include "sql/ddl/temporary_tables.h"
 #include "sql/executor/function_runner.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/object_reference.h"
 
 namespace spillway::sql {
@@ -65,6 +67,32 @@ bool names_new_table(const SessionState& session, std::string_view text, const T
   return name.name == table.name &&
          (name.schema.empty() ? !session.namespace_of({}, name.name)
                               : name.schema == name_of_namespace(schema, table.parent));
+}
+
+std::optional<ObjectId> lock_named_by(SessionState& session, Type type, std::string_view literal,
+                                      const Table& table) {
+  if (type.is(TypeId::regclass) && names_new_table(session, literal, table)) return table.id;
+  return lock_named_by(session, type, literal);
+}
+
+// For the literals that are names only because of where they stand, as in next_id('invoice_seq'). The stored text
+// casts them, so that it shows what it depends on.
+AddedCasts lock_implied_names(SessionState& session, const Expression& bound, const Table& table,
+                              Respellings& ids) {
+  AddedCasts casts;
+  sql::visit(bound, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::cast || !is_object_reference(node.type.element())) return true;
+    const Expression& name = node.argument(0);
+    if (name.kind != ExpressionKind::constant || name.index == 0 || ids.contains(name.index)) return true;
+    std::string literal;
+    append_text(name.type, name.constant, TimeZone(), literal);
+    if (const std::optional<ObjectId> id = lock_named_by(session, node.type, literal, table)) {
+      ids[name.index] = text_of(*id);
+      casts[name.index] = to_string(node.type);
+    }
+    return true;
+  });
+  return casts;
 }
 
 [[noreturn]] void fail_duplicate_type(std::string_view name) {
@@ -310,45 +338,17 @@ void set_declared_type(Column& column, const ast::TypeName& written, SessionStat
   column.domain = declared.domain;
 }
 
-ObjectId lock_referenced(SessionState& session, const ast::Literal& literal) {
-  CatalogView& catalog = session.catalog;
-  const std::optional<ObjectId> given = literal.text == "-" ? ObjectId{} : id_in(literal.text);
-  if (!given) session.require_usage_of(read_qualified_name(literal.text).schema);
-  // Each further round needs another committed DROP.
-  while (true) {
-    catalog.refresh();
-    const ObjectId id = given ? *given : ObjectId{session.find_object(TypeId::regclass, literal.text)};
-    if (given && id_in(session.object_name(TypeId::regclass, static_cast<uint32_t>(id)))) {
-      fail(sqlstate::undefined_table, "relation with OID {} does not exist", literal.text);
-    }
-    if (catalog.schema()->holder_of(id) == nullptr) return id;  // One of the system's, or zero.
-    if (catalog.schema()->find<Sequence>(id) == nullptr) {
-      if (catalog.lock(id, LockMode::shared)) return id;
-    } else if (const Sequence* sequence = catalog.use_sequence(id)) {
-      if (session.block.has_savepoints()) catalog.keep_past_savepoints(*sequence);
-      catalog.refresh();
-      return id;
-    }
-  }
-}
-
 Respellings lock_all_referenced(SessionState& session, const ast::Expr& expression, const Table& table) {
   Respellings ids;
-  for_each_relation_literal(expression, [&](const ast::Literal& literal) {
-    ids[literal.offset] =
-        text_of(names_new_table(session, literal.text, table) ? table.id : lock_referenced(session, literal));
+  for_each_name_literal(expression, [&](const ast::Literal& literal, TypeId kind) {
+    if (const std::optional<ObjectId> id = lock_named_by(session, kind, literal.text, table))
+      ids[literal.offset] = text_of(*id);
   });
   for_each_type_name(expression, [&](const ast::TypeName& written) {
     if (const auto type = lock_type(session, written.name))
       ids[written.name.position - 1] = text_of(type->id);
   });
   return ids;
-}
-
-void require_usage_for_quoted_name(SessionState& session, TypeId kind, std::string_view name) try {
-  if (!id_in(name) && name != "-") session.find_object(kind, name);
-} catch (const SqlError& error) {
-  if (!is_for_missing_object(error)) throw;
 }
 
 void require_right_to_call(const Expression& bound, SessionState& session) {
@@ -372,13 +372,9 @@ void require_right_to_use(const DeclaredType& type, SessionState& session) {
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
                         Execution& execution) {
   Respellings respellings = lock_all_referenced(execution.session(), written, table);
+  const AddedCasts casts = lock_implied_names(execution.session(), bound, table, respellings);
   respell_time_literals(bound, execution.time(), respellings);
   sql::visit(bound, [&](const Expression& node) {
-    if (node.kind == ExpressionKind::cast && is_object_reference(node.type)) {
-      const Expression& name = node.argument(0);
-      if (name.kind == ExpressionKind::constant && name.type.is(TypeId::text) && !name.constant.is_null())
-        require_usage_for_quoted_name(execution.session(), node.type.id, name.constant.bytes());
-    }
     const StoredCall* call = StoredCall::of(node);
     if (call == nullptr || call->position() == 0) return true;
     const StoredFunction& function = call->function();
@@ -388,7 +384,7 @@ std::string stored_text(const ast::Expr& written, const Expression& bound, const
     respellings[call->position() - 1] = text_of(function.id);
     return true;
   });
-  return deparse_expression(written, respellings, names_of_columns(table));
+  return deparse_expression(written, respellings, names_of_columns(table), casts);
 }
 
 void run_beside_callers(SessionState& session, absl::FunctionRef<void()> ddl) {

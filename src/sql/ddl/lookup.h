@@ -93,10 +93,8 @@ void set_declared_type(Column& column, const ast::TypeName& written, SessionStat
 // Fails with 0A000 for the row type of a table or a view, which may change under the values that are stored.
 void require_fixed_fields(Type type, const Schema& schema);
 
-// The id with which such a literal is stored (catalog/references.h). It locks the relation, since whoever
-// drops that cannot see the new dependent before it is committed (CO3).
-ObjectId lock_referenced(SessionState& session, const ast::Literal& literal);
-// For an expression of that table, which may be so new that only the caller knows it.
+// The ids with which its names are stored (catalog/references.h). It locks their objects, since whoever drops one
+// cannot see the new dependent before it is committed (CO3). The table may be so new that only the caller knows it.
 Respellings lock_all_referenced(SessionState& session, const ast::Expr& expression, const Table& table);
 // The text of a default or a check, to keep in the catalog.
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
@@ -118,9 +116,5 @@ void require_no_pending_checks(const SessionState& session, const Table& table);
 // The same, and it fails if a cursor or a portal of this session reads the table. Their plans survive only a
 // change of names.
 void require_no_open_query(SessionState& session, const Table& table);
-
-// For a name that a view, a default or a check casts to regclass or its kin. Those who use it are not asked.
-// The name need not mean anything yet.
-void require_usage_for_quoted_name(SessionState& session, TypeId kind, std::string_view name);
 
 }  // namespace spillway::sql

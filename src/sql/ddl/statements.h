@@ -36,6 +36,7 @@ void truncate_tables(const ast::TruncateStmt& statement, Execution& execution);
 
 // Parts of alter_object() and alter_table().
 void rename_database(std::string_view old_name, std::string_view new_name, Execution& execution);
+void set_view_options(const StoredView& view, ast::List<ast::AlterAction> actions, SessionState& session);
 void rename_view_column(const StoredView& view, const ast::Rename& rename, SessionState& session);
 
 // The position of a column that a statement names. Fails with 42703.

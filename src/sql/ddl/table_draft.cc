@@ -115,9 +115,11 @@ void TableDraft::alter(std::string_view command, LockMode final_mode, absl::Func
   validate_constraints();
   validate_before_locking();
   migrate(execution_, {command, *old_, origins_, final_mode, locks_of_changed_sequences()}, table_, planner_);
+  execution_.session().catalog.refresh();
+  const std::shared_ptr<const Schema> before = execution_.session().catalog.schema();
   store();
   when_stored();
-  settle_dependents();
+  settle_dependents(before);
   settle_foreign_keys(old_->id);
 }
 
@@ -131,7 +133,7 @@ void TableDraft::store() {
   execution_.session().catalog.store(std::move(table_));
 }
 
-void TableDraft::settle_dependents() {
+void TableDraft::settle_dependents(const std::shared_ptr<const Schema>& before) {
   CatalogView& catalog = execution_.session().catalog;
   for (const auto& [id, options] : altered_sequences_) {
     Sequence sequence = identity_sequence(id);
@@ -139,7 +141,7 @@ void TableDraft::settle_dependents() {
     catalog.store(std::move(sequence));
   }
   for (const Dropped& each : dropped_)
-    drop_with_dependents(execution_.session(), {&each.address, 1}, each.cascade, each.what);
+    drop_with_dependents(execution_.session(), {&each.address, 1}, each.cascade, each.what, before);
   // A view may have been made while the rows were being converted.
   for (const ObjectAddress column : retyped_columns_) require_no_view_on(*catalog.schema(), column);
 }

@@ -103,7 +103,7 @@ class TableDraft {
   void alter_sequence_later(ObjectId sequence, SequenceOptions options);
   bool is_being_dropped(const Object& object) const;
   std::vector<ExternalLock> locks_of_changed_sequences() const;
-  void settle_dependents();
+  void settle_dependents(const std::shared_ptr<const Schema>& before);
   void store();
   void add_constraints();
   void validate_constraints();

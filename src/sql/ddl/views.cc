@@ -1,12 +1,14 @@
-// CREATE VIEW, and renaming a column of a view.
+// CREATE VIEW, and changing the options of a view or the names of its columns.
 #include "sql/planner/views.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/units.h"
 #include "sql/catalog/table_check.h"
 #include "sql/ddl/lookup.h"
+#include "sql/ddl/name_literals.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/expression/tree.h"
@@ -14,6 +16,7 @@
 #include "sql/planner/clause.h"
 #include "sql/planner/from_clause.h"
 #include "sql/planner/table_rules.h"
+#include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
 
@@ -27,6 +30,14 @@ struct Analysis {
   explicit Analysis(const SessionState& session) {
     session.set_context_of(plan);
     planner.view_context() = {.outer = &reader, .uses = &uses};
+  }
+
+  // By offset.
+  std::map<uint32_t, NameLiteral> name_literals() {
+    std::map<uint32_t, NameLiteral> all;
+    for (const NameLiteral& name : uses.sequence_literals) all.emplace(name.offset, name);
+    for (const NameLiteral& name : planner.binder().name_literals()) all.emplace(name.offset, name);
+    return all;
   }
 
   Plan plan;
@@ -62,13 +73,12 @@ std::unique_ptr<Analysis> analyze(const ast::SelectStmt& query, SessionState& se
 std::string with_fixed_literals(std::string_view text, Execution& execution) {
   const ParseTree tree(text);
   const std::unique_ptr<Analysis> analysis = analyze(select_in(tree), execution.session());
-  for (const auto& [kind, name] : analysis->planner.binder().quoted_names())
-    require_usage_for_quoted_name(execution.session(), kind, name);
   Respellings values;
   for (const Expression* literal : analysis->planner.binder().time_literals())
     respell_time_literals(*literal, execution.time(), values);
-  for (const ast::Literal* literal : analysis->uses.relation_literals) {
-    values[literal->offset] = text_of(lock_referenced(execution.session(), *literal));
+  for (const auto& [offset, name] : analysis->name_literals()) {
+    if (const std::optional<ObjectId> id = lock_named_by(execution.session(), name.type, name.text))
+      values[offset] = text_of(*id);
   }
   Splicer splicer(text);
   for (const auto& [offset, value] : values) splicer.replace_string(offset, value);
@@ -121,7 +131,7 @@ void record_row_type(StoredView& view, ObjectId named, const Schema& schema,
   if (!row.fields.empty()) view.rows.push_back(std::move(row));
 }
 
-void record_uses(StoredView& view, const Analysis& analysis) {
+void record_uses(StoredView& view, Analysis& analysis) {
   std::set<ObjectAddress> needed;
   for (const auto& [binding, columns] : analysis.uses.relations) {
     view.bindings.push_back(binding);
@@ -139,9 +149,12 @@ void record_uses(StoredView& view, const Analysis& analysis) {
   for (const ObjectId type : analysis.uses.row_types)
     record_row_type(view, type, *analysis.plan.schema, needed);
   for (const ObjectId key : analysis.uses.keys) needed.insert({key});
-  for (const ast::Literal* literal : analysis.uses.relation_literals) {
-    view.id_offsets.push_back(literal->offset);
-    needed.insert({id_in(literal->text).value()});
+  for (const auto& [offset, name] : analysis.name_literals()) {
+    const std::optional<ObjectId> id = id_in(name.text);
+    if (!id) continue;
+    view.id_offsets.push_back(offset);
+    if (name.type.is(TypeId::regclass) || analysis.plan.schema->holder_of(*id) != nullptr)
+      needed.insert({*id});
   }
   for (const ObjectAddress address : needed) view.dependencies.push_back({{view.id}, address});
 }
@@ -207,6 +220,21 @@ void place_view(const ast::CreateViewStmt& statement, SessionState& session, Sto
   }
 }
 
+bool is_on(const ast::Option& option) try {
+  Arena arena;
+  return parse_text(TypeId::boolean, option.value.value_or("true"), {}, arena).boolean();
+} catch (const SqlError&) {
+  fail(sqlstate::invalid_parameter_value, R"(invalid value for boolean option "{}": {})", option.name,
+       option.value.value());
+}
+
+void apply_options(StoredView& view, ast::List<ast::Option> options, bool resets) {
+  for (const ast::Option& option : options) {
+    if (option.name != "security_barrier") unsupported(fmt::format("the option {} of a view", option.name));
+    view.is_security_barrier = !resets && is_on(option);
+  }
+}
+
 }  // namespace
 
 StoredView define_view(const ast::CreateViewStmt& statement, Execution& execution,
@@ -216,6 +244,7 @@ StoredView define_view(const ast::CreateViewStmt& statement, Execution& executio
     fail(sqlstate::program_limit_exceeded, "the query of a view can have at most {} bytes", max_query_bytes);
   }
   StoredView view;
+  apply_options(view, statement.options, /*resets=*/false);
   view.query = with_fixed_literals(statement.query, execution);
   const ParseTree tree(view.query);
   const std::unique_ptr<Analysis> analysis = analyze(select_in(tree), session);
@@ -238,6 +267,17 @@ void create_view(const ast::CreateViewStmt& statement, Execution& execution) {
   session.catalog.store(define_view(statement, execution, [&](StoredView& view, const Plan& plan) {
     place_view(statement, session, view, plan);
   }));
+}
+
+void set_view_options(const StoredView& view, ast::List<ast::AlterAction> actions, SessionState& session) {
+  StoredView changed = view;
+  for (const ast::AlterAction& action : actions) {
+    const auto* set = action.as<ast::SetStorageOptions>();
+    if (set == nullptr || set->is_unlogged) unsupported("this change of a view");
+    apply_options(changed, set->options, set->resets);
+  }
+  session.catalog.lock(view.id, LockMode::exclusive);
+  session.catalog.store(std::move(changed));
 }
 
 size_t view_column(const StoredView& view, std::string_view name) {

@@ -43,9 +43,9 @@ constexpr SqlSyntax sql_syntaxes[] = {
 
 class Deparser {
  public:
-  Deparser(const Respellings& respellings, std::span<const std::string_view> columns,
+  Deparser(const Respellings& respellings, std::span<const std::string_view> columns, const AddedCasts& casts,
            std::optional<Renaming> renaming = {})
-      : respellings_(respellings), columns_(columns), renaming_(renaming) {}
+      : respellings_(respellings), columns_(columns), casts_(casts), renaming_(renaming) {}
 
   std::string text_of(const ast::Expr& expression) && {
     put(&expression);
@@ -64,7 +64,10 @@ class Deparser {
         return put_number(literal.text);
       case ast::Literal::Kind::string:
         const auto respelled = respellings_.find(literal.offset);
-        return put(quote_literal(respelled == respellings_.end() ? literal.text : respelled->second));
+        const std::string quoted =
+            quote_literal(respelled == respellings_.end() ? literal.text : respelled->second);
+        const auto cast = casts_.find(literal.offset);
+        return put(cast == casts_.end() ? quoted : fmt::format("CAST({} AS {})", quoted, cast->second));
     }
   }
 
@@ -253,6 +256,7 @@ class Deparser {
 
   const Respellings& respellings_;
   const std::span<const std::string_view> columns_;
+  const AddedCasts& casts_;
   const std::optional<Renaming> renaming_;
   std::string text_;
   size_t parts_ = 0;
@@ -261,15 +265,15 @@ class Deparser {
 }  // namespace
 
 std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings,
-                               std::span<const std::string_view> columns) {
-  std::string text = Deparser(respellings, columns).text_of(expression);
+                               std::span<const std::string_view> columns, const AddedCasts& casts) {
+  std::string text = Deparser(respellings, columns, casts).text_of(expression);
   // The brackets may make it too deep for the parser, and then nothing could ever be written to the table.
   const ParseTree readable("SELECT " + text);
   return text;
 }
 
 std::string deparse_renamed(const ast::Expr& expression, const Renaming& renaming) {
-  return Deparser({}, {}, renaming).text_of(expression);
+  return Deparser({}, {}, {}, renaming).text_of(expression);
 }
 
 }  // namespace spillway::sql

@@ -12,11 +12,14 @@ namespace spillway::sql {
 // New values for quoted literals, and ids for the names of types, by their offset in the statement.
 using Respellings = std::map<uint32_t, std::string>;
 
+// The names of the types to which quoted literals are to be cast, likewise.
+using AddedCasts = std::map<uint32_t, std::string>;
+
 // The text parses back to the same tree when it follows "SELECT ". Fails with 0A000 on what no definition
 // may hold: subqueries, parameters, aggregates and the like. A star in a ROW is written out as `columns`, if
 // there are any, so that it takes in no later ones.
 std::string deparse_expression(const ast::Expr& expression, const Respellings& respellings = {},
-                               std::span<const std::string_view> columns = {});
+                               std::span<const std::string_view> columns = {}, const AddedCasts& casts = {});
 
 struct Renaming {
   std::string_view table = {};  // Its present name. Empty for a trigger, whose OLD and NEW stay as they are.

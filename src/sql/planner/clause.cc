@@ -174,6 +174,17 @@ std::optional<std::vector<RowMember>> Clause::written_row(const ast::Expr& node)
 }
 
 std::optional<std::vector<RowMember>> Clause::row_value(const ast::Expr& node) {
+  const ViewUses* const uses = planner_.view_context().uses;
+  if (uses == nullptr || !uses->blanks_whole_rows) return present_row(node);
+  std::optional<std::vector<RowMember>> members;
+  planner_.without_marking([&] { members = present_row(node); });
+  if (!members) return members;
+  for (RowMember& member : *members)
+    member.value = make_constant(member.value->type, Value::null(), planner_.arena());
+  return members;
+}
+
+std::optional<std::vector<RowMember>> Clause::present_row(const ast::Expr& node) {
   std::optional<std::vector<RowMember>> written = written_row(node);
   const Names* names = written ? names_with_table(table_named_by(node)) : nullptr;
   if (names != nullptr && names->shape_of(table_named_by(node)) == Names::Shape::scalar) return std::nullopt;

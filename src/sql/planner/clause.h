@@ -79,6 +79,7 @@ class Clause : public Scope {
 
  private:
   std::optional<std::vector<RowMember>> written_row(const ast::Expr& node);
+  std::optional<std::vector<RowMember>> present_row(const ast::Expr& node);
   void expand_star(std::string_view table, NamedValues& targets);
   void expand_row(const ast::SelectItem& entry, NamedValues& targets);
   bool has_column(std::string_view table, std::string_view name) const;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/stored_function.h"
 #include "sql/catalog/user_type.h"
 #include "sql/executor/reference.h"
@@ -20,7 +21,7 @@ namespace spillway::sql {
 std::optional<std::string> DefinitionWriter::default_of(const Column& column) const {
   if (column.default_text.empty()) return std::nullopt;
   if (const std::optional<ObjectId> sequence = sequence_of_default(column.default_text)) {
-    return fmt::format("nextval({}::regclass)", quote_literal(relation_name(text_of(*sequence))));
+    return fmt::format("nextval({}::regclass)", quote_literal(relation_name(*sequence)));
   }
   const TermPointer term = analyze(column.default_text, column.type);
   if (term->kind == TermKind::null && !column.is_generated && column.domain == ObjectId{})
@@ -92,7 +93,7 @@ std::string DefinitionWriter::constraint(const ForeignKey& key) const {
     if (place < key.columns.size()) set.push_back(reference.child_columns[place]);
   }
   return fmt::format("FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}{}{}", names(table_, reference.child_columns),
-                     relation_name(text_of(key.parent)), names(reference.parent, reference.parent_columns),
+                     relation_name(key.parent), names(reference.parent, reference.parent_columns),
                      key.matches_full ? " MATCH FULL" : "", rule("UPDATE", key.on_update),
                      rule("DELETE", key.on_delete) + (set.empty() ? "" : " (" + names(table_, set) + ")"),
                      key.is_deferrable ? " DEFERRABLE" : "",
@@ -152,7 +153,7 @@ std::string DefinitionWriter::action_of(const Trigger& trigger) const {
 }
 
 std::string DefinitionWriter::table_name() const {
-  if (brackets_ == Brackets::fewer) return relation_name(text_of(table_.id));
+  if (brackets_ == Brackets::fewer) return relation_name(table_.id);
   return qualified_name(execution_.schema(), table_.parent, table_.name);
 }
 
@@ -171,7 +172,7 @@ TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
             return shown({column.type, column.domain});
           },
       .name_of_row = table_.find_column(table_.name) ? std::string_view() : table_.name,
-      .name_of_sequence = [&](std::string_view text) { return relation_name(text); },
+      .name_of_object = [&](TypeId kind, std::string_view text) { return object_name(kind, text); },
       .find_type =
           [&](const ast::TypeName& written) {
             return shown(type_written_as(written, find_user_type(schema, path, written.name)));
@@ -195,6 +196,8 @@ TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
         }
         return callee;
       },
+      .name_of_extension_function =
+          [&](std::string_view name) { return name_of_extension_function(schema, path, name); },
       .time = execution_.time(),
       .keeps_qualifiers = keeps_qualifiers};
   context.time.is_stored_text = true;
@@ -225,8 +228,8 @@ std::string DefinitionWriter::with_names(const std::string& stored_text) const t
     if (const auto* cast = node.as<ast::TypeCast>()) spell(cast->type.name);
     return true;
   });
-  for_each_relation_literal(stored.node(), [&](const ast::Literal& literal) {
-    splicer.replace_string(literal.offset, relation_name(literal.text));
+  for_each_name_literal(stored.node(), [&](const ast::Literal& literal, TypeId kind) {
+    splicer.replace_string(literal.offset, object_name(kind, literal.text));
   });
   return splicer.result().substr(StoredExpression::prefix.size());
 } catch (const SqlError& error) {
@@ -248,10 +251,13 @@ std::string DefinitionWriter::key_of(const Index& index) const {
   return "(" + list + ")";
 }
 
-std::string DefinitionWriter::relation_name(std::string_view literal) const {
+std::string DefinitionWriter::relation_name(ObjectId id) const {
+  return object_name(TypeId::regclass, text_of(id));
+}
+
+std::string DefinitionWriter::object_name(TypeId kind, std::string_view literal) const {
   const std::optional<ObjectId> id = id_in(literal);
-  return id ? execution_.session().object_name(TypeId::regclass, static_cast<uint32_t>(*id))
-            : std::string(literal);
+  return id ? execution_.session().object_name(kind, static_cast<uint32_t>(*id)) : std::string(literal);
 }
 
 }  // namespace spillway::sql

@@ -50,7 +50,8 @@ class DefinitionWriter {
   // it otherwise.
   // For text that cannot be analyzed: as it is stored, but with names in place of ids.
   std::string with_names(const std::string& stored_text) const;
-  std::string relation_name(std::string_view literal) const;
+  std::string relation_name(ObjectId id) const;
+  std::string object_name(TypeId kind, std::string_view literal) const;
 
   const Execution& execution_;
   const Table& table_;

@@ -61,7 +61,9 @@ Type Planner::parent_row_type(Type type) const {
 }
 
 void Planner::note_selection(const ast::FieldSelect& selection, Type type, size_t position) {
-  if (view_context_.uses == nullptr || !type.has_named_rows() || selection.anchor == 0) return;
+  if (view_context_.uses == nullptr || !type.has_named_rows()) return;
+  view_context_.uses->selected_fields.emplace(DeclaredType{type}.definition(), position);
+  if (selection.anchor == 0) return;
   const std::string_view present = row_fields(type).at(position).name;
   if (present == selection.field) return;
   view_context_.uses->renamed_fields[{selection.anchor - 1, selection.ordinal}] = present;

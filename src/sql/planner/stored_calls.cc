@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/ids.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/schema.h"
 #include "sql/executor/function_runner.h"
 #include "sql/expression/arrays.h"
@@ -119,7 +120,8 @@ std::vector<const StoredFunction*> stored_candidates(const ast::FunctionCall& ca
   const auto* bound =
       binding == view->types.end() ? nullptr : planner.schema().find<StoredFunction>(binding->type);
   if (ViewUses* uses = planner.view_context().uses;
-      uses != nullptr && binding == view->types.end() && call.name.schema.empty() && call.name.position > 0)
+      uses != nullptr && binding == view->types.end() && call.name.position > 0 &&
+      (call.name.schema.empty() || extension_of_function(call.name.name)))
     uses->builtin_calls[call.name.position - 1] = call.name.name;
   return bound == nullptr ? std::vector<const StoredFunction*>() : std::vector{bound};
 }

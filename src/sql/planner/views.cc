@@ -61,13 +61,20 @@ ViewScope::~ViewScope() {
   for (EnclosingQuery& query : enclosing_queries_) {
     query.has_volatile_subquery |= planner_.enclosing_queries().front().has_volatile_subquery;
   }
-  if (outer_.uses != nullptr)
-    planner_.binder().time_literals().resize(time_literals_);  // They are in another text.
+  if (outer_.uses != nullptr) {  // The later ones are in another text.
+    planner_.binder().time_literals().resize(time_literals_);
+    planner_.binder().name_literals().resize(name_literals_);
+  }
   planner_.view_context() = outer_;
   planner_.binder().set_in_view(outer_.view != nullptr);
   planner_.enclosing_queries().swap(enclosing_queries_);
   planner_.common_tables().swap(common_tables_);
   std::swap(planner_.plan().search_path, search_path_);
+}
+
+bool is_fault_of_query(const SqlError& error) {
+  return std::ranges::any_of(std::array{"0A", "22", "42", "54"},
+                             [&](std::string_view kind) { return error.state.code.starts_with(kind); });
 }
 
 NamedValues as_bound(const NamedValues& columns, const RelationBinding& binding) {
@@ -99,8 +106,9 @@ void ViewUses::note_relation(const ast::TableRef& reference, ObjectId relation, 
 }
 
 void ViewUses::note_literals_in(const ast::Expr& expression) {
-  for_each_relation_literal(expression,
-                            [&](const ast::Literal& literal) { relation_literals.push_back(&literal); });
+  for_each_name_literal(expression, [&](const ast::Literal& literal, TypeId kind) {
+    if (kind == TypeId::regclass) sequence_literals.push_back({literal.offset, kind, literal.text});
+  });
 }
 
 }  // namespace spillway::sql

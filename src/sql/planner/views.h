@@ -37,7 +37,11 @@ class ViewScope {
   std::vector<CommonTableName> common_tables_;
   SearchPath search_path_;
   const size_t time_literals_ = planner_.binder().time_literals().size();
+  const size_t name_literals_ = planner_.binder().name_literals().size();
 };
+
+// Whether a stored query that failed to bind is itself to blame, as opposed to a cancel or a lack of memory.
+bool is_fault_of_query(const SqlError& error);
 
 // The columns of a relation as the view's query knows them: under their old names, and without later ones.
 // One that has been dropped keeps its place, and has no value.
@@ -74,16 +78,20 @@ struct ViewUses {
                      const NamedValues& columns);
   void note_literals_in(const ast::Expr& expression);
 
+  // Then a whole row is bound as one of NULLs, so that only the columns which the query names count as used.
+  bool blanks_whole_rows = false;
+
   std::vector<Mention> relations;
-  std::vector<const ast::Literal*> relation_literals;
+  std::vector<NameLiteral> sequence_literals;  // The binder does not see these as regclass.
   std::vector<TypeBinding> types;
-  std::vector<ObjectId> keys;    // The primary keys that its GROUP BY relies on.
-  std::set<ObjectId> row_types;  // Those whose fields it names or counts.
+  std::vector<ObjectId> keys;                             // The primary keys that its GROUP BY relies on.
+  std::set<ObjectId> row_types;                           // Those whose fields it names or counts.
+  std::set<std::pair<ObjectId, size_t>> selected_fields;  // Of those types, by position.
   // These are by offset.
   std::map<uint32_t, Star> stars;
   std::map<uint32_t, Call> stored_calls;
   std::map<uint32_t, CallInFrom> calls_in_from;
-  std::map<uint32_t, std::string> builtin_calls;  // Those without a schema.
+  std::map<uint32_t, std::string> builtin_calls;  // Those without a schema, and those of extensions.
   std::map<uint32_t, Type> expanded_rows;         // The entries of select lists that are (value).*
   std::map<uint32_t, size_t> short_rows;          // How many fields each ROW lacks.
   std::map<uint32_t, std::string> longer_literals;

@@ -6,6 +6,7 @@
 
 #include "io/tasks/priority.h"
 #include "sql/catalog/index_withdrawal.h"
+#include "sql/repair/name_upgrade.h"
 #include "sql/repair/repair_session.h"
 #include "sql/repair/row_check.h"
 #include "sql/repair/rule_upgrade.h"
@@ -148,6 +149,7 @@ Status IndexUpgrade::check_tables() {
   ASSIGN_OR_RETURN(const std::string stage, read_stage());
   if (stage == txn::indexes_current) return {};
   Status outcome = for_each_table(&IndexUpgrade::check_and_mend);
+  if (outcome.ok()) outcome = replace_names_by_ids(tools_);
   if (outcome.ok()) outcome = for_each_table(&IndexUpgrade::check_rules);
   if (!outcome.ok()) {
     trouble_ = outcome.message();

@@ -9,16 +9,16 @@ namespace spillway::sql {
 namespace {
 
 // The functions that the table's rules call find their names there.
-std::string database_of_table(const Schema& schema, ObjectId id) {
-  const std::shared_ptr<const Table> table = schema.table(id);
-  const Namespace* const name_space = table ? schema.find<Namespace>(table->parent) : nullptr;
+std::string database_of(const Schema& schema, ObjectId id) {
+  const std::shared_ptr<const Object> object = schema.object(id);
+  const Namespace* const name_space = object ? schema.find<Namespace>(object->parent) : nullptr;
   return name_space == nullptr ? "" : schema.find<DatabaseEntry>(name_space->parent)->name;
 }
 
 }  // namespace
 
 RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
-    : settings_({"repair", Access::administrator}, database_of_table(*tools.catalog.current(), id)),
+    : settings_({"repair", Access::administrator}, database_of(*tools.catalog.current(), id)),
       state_(tools.catalog.database(), tools.catalog, system::catalog(), tools.workspace, tools.sessions,
              client_, settings_, tools.next_backend_id--, nullptr),
       execution_(state_) {
@@ -28,7 +28,7 @@ RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
   state_.activity.begin_transaction();
   state_.block.begin(state_.clock_timestamp());
   state_.catalog.lock(id, LockMode::alter);
-  old_ = state_.catalog.schema()->table(id);
+  old_ = state_.catalog.schema()->object(id);
   if (!old_) fail(sqlstate::undefined_table, "the table has been dropped meanwhile");
   plan_.schema = state_.catalog.schema();
   plan_.search_path = search_path_of(*plan_.schema, *old_);
@@ -49,7 +49,8 @@ void RepairSession::build(Table table, ChangeFeed* salvaged_rows) {
   planner.binder().set_case_rules(case_rules_of(execution_.schema(), table.parent));
   const auto check = [this] { return state_.transaction.check_interrupt(); };
   const io::InterruptScope interruptible(check);
-  migrate(execution_, {"REINDEX", *old_, origins, LockMode::exclusive, {}, salvaged_rows}, table, planner);
+  migrate(execution_, {"REINDEX", this->table(), origins, LockMode::exclusive, {}, salvaged_rows}, table,
+          planner);
   store(std::move(table));
 }
 

@@ -1,4 +1,4 @@
-// A session without a client, for one transaction that alters one table. pg_stat_activity and the progress of
+// A session without a client, for one transaction that alters one object. pg_stat_activity and the progress of
 // builds show it like any other. Its methods throw.
 #pragma once
 
@@ -17,7 +17,8 @@ class RepairSession {
  public:
   RepairSession(const RebuildTools& tools, ObjectId id);
 
-  const Table& table() const { return *old_; }
+  const Object& object() const { return *old_; }
+  const Table& table() const { return *old_->as<Table>(); }
   Transaction& transaction() { return state_.transaction; }
   CatalogView& catalog() { return state_.catalog; }
   Plan& plan() { return plan_; }
@@ -36,7 +37,7 @@ class RepairSession {
   SessionState state_;
   Plan plan_;
   Execution execution_;
-  std::shared_ptr<const Table> old_;
+  std::shared_ptr<const Object> old_;
 };
 
 }  // namespace spillway::sql

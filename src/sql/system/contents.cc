@@ -312,8 +312,12 @@ void fill_classes(RowWriter& writer) {
     add_stored(*type, type->id, type->name, "c", type->fields.size());
     writer.amend({{"relacl", Value::null()}});
   }
-  for (const auto* view : writer.all<StoredView>())
+  for (const auto* view : writer.all<StoredView>()) {
     add_stored(*view, view->id, view->name, "v", view->columns.size());
+    if (view->is_security_barrier)
+      writer.amend(
+          {{"reloptions", Array::pack({{Value::of_bytes("security_barrier=true")}}, writer.arena())}});
+  }
   for (const auto* sequence : writer.all<Sequence>()) {
     add_stored(*sequence, sequence->id, sequence->name, "S", sequence_columns().size());
   }

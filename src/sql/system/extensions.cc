@@ -1,8 +1,12 @@
 #include "sql/system/extensions.h"
 
+#include <absl/strings/ascii.h>
+
 #include <set>
 
-#include "sql/catalog/stored_function.h"
+#include "sql/catalog/extensions.h"
+#include "sql/catalog/stored_texts.h"
+#include "sql/executor/session_state.h"
 #include "sql/parser/lexer.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
@@ -48,13 +52,14 @@ void note_extensions_of(const Index& index, const Table& table, std::set<std::st
 }
 
 void note_extensions_in(std::string_view text, std::set<std::string_view>& used) {
+  check_for_interrupts();
   Lexer lexer(text);
   for (Token token = lexer.next(); token.kind != TokenKind::end; token = lexer.next()) {
     const std::string_view name =
         token.kind == TokenKind::quoted_name ? token.text.substr(1, token.text.size() - 2) : token.text;
-    if (name.starts_with("uuid_generate_") || name.starts_with("uuid_ns_") || name == "uuid_nil")
-      used.insert("uuid-ossp");
-    if (name == "gen_random_bytes" || name == "digest") used.insert("pgcrypto");
+    if (const auto extension = extension_of_function(
+            token.kind == TokenKind::word ? absl::AsciiStrToLower(std::string(name)) : std::string(name)))
+      used.insert(*extension);
   }
 }
 
@@ -62,20 +67,20 @@ void note_extensions_in(std::string_view text, std::set<std::string_view>& used)
 
 void fill_extensions(RowWriter& writer) {
   std::set<std::string_view> used{"pg_stat_statements"};
-  for (const Table* table : writer.tables()) {
-    for (const Column& column : table->columns) note_extensions_in(column.default_text, used);
-    for (const Index& index : table->indexes) note_extensions_of(index, *table, used);
+  for (const Object* object : writer.objects()) {
+    for_each_sql_text(*object, [&](const std::string& text) { note_extensions_in(text, used); });
+    if (const auto* table = object->as<Table>())
+      for (const Index& index : table->indexes) note_extensions_of(index, *table, used);
   }
-  for (const auto* function : writer.all<StoredFunction>()) {
-    check_for_interrupts();
-    note_extensions_in(function->body, used);
-  }
+  const SearchPath& path = writer.execution().session().search_path();
   for (const BuiltInExtension& extension : built_in_extensions) {
     if (!used.contains(extension.name)) continue;
+    const bool has_functions = extension.name == "pgcrypto" || extension.name == "uuid-ossp";
     writer.add({{"oid", extension.oid},
                 {"extname", extension.name},
                 {"extowner", oids::administrator},
-                {"extnamespace", pg_catalog_id},
+                {"extnamespace", has_functions ? namespace_of_extension(writer.schema(), path, extension.name)
+                                               : pg_catalog_id},
                 {"extversion", extension.version}});
   }
 }

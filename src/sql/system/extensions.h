@@ -8,7 +8,7 @@ namespace spillway::sql::system {
 class RowWriter;
 
 // pg_stat_statements is always listed, with an OID that pg_dump passes over. The others are listed once a
-// default calls one of their functions, since a dump must then create them.
+// definition names one of their functions, since a dump must then create them.
 void fill_extensions(RowWriter& writer);
 
 Routines extension_routines();

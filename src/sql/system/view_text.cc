@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/references.h"
 #include "sql/catalog/stored_function.h"
 #include "sql/expression/binding/routine.h"
@@ -29,12 +30,6 @@ std::map<int16_t, std::string_view> column_names(const Object& relation) {
     for (int16_t number = 0; const ViewColumn& column : view->columns) names[++number] = column.name;
   }
   return names;
-}
-
-// As opposed to a cancel or a lack of memory.
-bool is_fault_of_query(const SqlError& error) {
-  return std::ranges::any_of(std::array{"0A", "22", "42", "54"},
-                             [&](std::string_view kind) { return error.state.code.starts_with(kind); });
 }
 
 class ViewWriter {
@@ -64,15 +59,14 @@ class ViewWriter {
     for (const TypeBinding& binding : view_.types) rewrite(binding);
     for (const auto& [offset, star] : uses_.stars) rewrite(offset, star);
     for (const auto& [offset, call] : uses_.calls_in_from) keep_field_names(offset, call);
-    for (const auto& [offset, name] : uses_.builtin_calls) {
-      if (!find_functions(*session_.catalog.schema(), session_.search_path(), {.name = name}).empty() &&
-          name_in(*token_at(offset)) == name)
-        splicer_.insert(offset, after_space(offset, "pg_catalog."));
-    }
+    for (const auto& [offset, name] : uses_.builtin_calls) qualify_builtin(offset, name);
     for (const uint32_t offset : view_.id_offsets) {
       const std::string_view digits = std::string_view(view_.query).substr(offset + 1);
       const ObjectId id = id_in(digits.substr(0, digits.find('\''))).value_or(ObjectId{});
-      splicer_.replace_string(offset, session_.object_name(TypeId::regclass, static_cast<uint32_t>(id)));
+      const auto kind = kinds_of_names_.find(offset);
+      splicer_.replace_string(
+          offset, session_.object_name(kind == kinds_of_names_.end() ? TypeId::regclass : kind->second,
+                                       static_cast<uint32_t>(id)));
     }
     // A relation that has got an alias can no longer be named with its schema.
     for (size_t i = 0; i + 4 < tokens_.size(); ++i) {
@@ -116,6 +110,8 @@ class ViewWriter {
     planner.view_context().uses = &uses_;
     renames_outputs_ = !std::ranges::equal(bind_query(scope.query(), planner)->columns, view_.columns, {},
                                            &ResultColumn::name, &ViewColumn::name);
+    for (const NameLiteral& name : planner.binder().name_literals())
+      kinds_of_names_[name.offset] = name.type.id;
     is_bound_ = true;
   } catch (const SqlError& error) {
     if (!is_fault_of_query(error)) throw;
@@ -153,6 +149,15 @@ class ViewWriter {
   void replace(size_t begin, size_t end, const std::string& text) {
     splicer_.replace(begin, end,
                      after_space(begin, text) + (absl::ascii_isalpha(view_.query[end]) ? " " : ""));
+  }
+
+  void qualify_builtin(size_t offset, const std::string& name) {
+    const Schema& schema = *session_.catalog.schema();
+    if (const auto qualified = name_of_extension_function(schema, session_.search_path(), name))
+      return replace(offset, splicer_.end_of_name(offset), *qualified);
+    if (!find_functions(schema, session_.search_path(), {.name = name}).empty() &&
+        name_in(*token_at(offset)) == name)
+      splicer_.insert(offset, after_space(offset, "pg_catalog."));
   }
 
   void rewrite(const TypeBinding& binding) {
@@ -488,7 +493,8 @@ class ViewWriter {
   std::vector<Token> tokens_;
   std::set<std::string> names_;  // All that the query mentions.
   bool has_natural_join_ = false;
-  ViewUses uses_;  // Its pointers end with bind().
+  ViewUses uses_;                              // Its pointers end with bind().
+  std::map<uint32_t, TypeId> kinds_of_names_;  // By offset: regclass or one of its kin.
   bool is_bound_ = false;
   bool renames_outputs_ = false;
   std::set<std::string> widened_;   // The aliases whose star has come to stand for more.

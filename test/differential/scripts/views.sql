@@ -63,7 +63,7 @@ SELECT * FROM guarded LEFT JOIN z ON n = q WHERE q > 0
 DROP TABLE z CASCADE
 TABLE of_index
 -- A barrier that is taken but not kept would reveal rows.
-CREATE VIEW guarded WITH (security_barrier) AS SELECT 1 AS a -- 0A000
+CREATE VIEW guarded WITH (security_barrier) AS SELECT 1 AS a
 CREATE VIEW unguarded AS SELECT 1 AS a
-ALTER VIEW unguarded SET (security_barrier) -- 0A000
-CREATE OR REPLACE VIEW unguarded WITH (security_barrier = true) AS SELECT 1 AS a -- 0A000
+ALTER VIEW unguarded SET (security_barrier)
+CREATE OR REPLACE VIEW unguarded WITH (security_barrier = true) AS SELECT 1 AS a

@@ -93,18 +93,27 @@ const Expression* Binder::quoted(const ast::Literal& literal) {
 const Expression* Binder::coerce_unknown(const Expression& expression, Type type) {
   // Only the running statement can look a name up, so a name stays text until then.
   if (is_object_reference(type.element())) {
-    const Expression* name = coerce_unknown(expression, {TypeId::text, Type::no_modifier, type.is_array});
-    const bool is_quoted =
-        expression.kind == ExpressionKind::constant && !expression.constant.is_null() && !type.is_array;
+    const Type text{TypeId::text, Type::no_modifier, type.is_array};
+    const Expression* name = coerce_unknown(expression, text);
+    const bool is_literal = expression.kind == ExpressionKind::constant && !expression.constant.is_null();
+    const bool is_own = is_literal && !stored_strings_.contains(expression.constant.bytes().data());
+    if (is_own) {
+      name_literals_.push_back({expression.index, type, expression.constant.bytes()});
+      // With its offset, by which a definition puts the object's id in its place.
+      name = make_node({.kind = ExpressionKind::constant,
+                        .index = expression.index,
+                        .type = text,
+                        .constant = name->constant},
+                       {}, arena_);
+    }
+    const bool is_quoted = is_literal && !type.is_array;
     if (is_quoted && (is_in_view_ || reads_stored_text_)) return make_stored_reference(name, type, arena_);
-    if (is_quoted) quoted_names_.emplace_back(type.id, expression.constant.bytes());
     const Expression* lookup = make_cast(name, type, Coercion::explicit_cast, arena_);
     // Tools name functions and operators of PostgreSQL that we lack, in conditions that no row reaches.
     if (!type.is(TypeId::regclass) && !type.is(TypeId::regnamespace) && !type.is(TypeId::regrole) &&
         !type.is(TypeId::regtype))
       return lookup;
-    if (expression.kind == ExpressionKind::parameter ||
-        (is_quoted && !stored_strings_.contains(expression.constant.bytes().data())))
+    if (expression.kind == ExpressionKind::parameter || (is_quoted && is_own))
       name_lookups_.push_back(lookup);
     return lookup;
   }

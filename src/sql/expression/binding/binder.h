@@ -31,6 +31,13 @@ struct NamedType {
   uint32_t element_domain = 0;
 };
 
+// A quoted literal that names an object of the catalog, as in 'mood'::regtype.
+struct NameLiteral {
+  uint32_t offset;
+  Type type;
+  std::string_view text;
+};
+
 struct RowMember {
   std::string_view name;
   const Expression* value;
@@ -175,8 +182,8 @@ class Binder {
   bool has_c_collation() const { return has_c_collation_; }
   void set_has_c_collation(bool has) { has_c_collation_ = has; }
   void set_in_view(bool is_in_view) { is_in_view_ = is_in_view; }
-  // Those that it has cast to regclass or its kin, outside views.
-  const std::vector<std::pair<TypeId, std::string_view>>& quoted_names() const { return quoted_names_; }
+  // The literals that it has taken for regclass or its kin, apart from those of stored expressions.
+  std::vector<NameLiteral>& name_literals() { return name_literals_; }
   // The casts of the statement's own literals and parameters to those types.
   const std::vector<const Expression*>& name_lookups() const { return name_lookups_; }
 
@@ -211,7 +218,7 @@ class Binder {
   ParameterTypes& parameters_;
   const EnumCatalog* enums_;
   RowTypes* row_types_;
-  std::vector<std::pair<TypeId, std::string_view>> quoted_names_;
+  std::vector<NameLiteral> name_literals_;
   std::vector<const Expression*> name_lookups_;
   std::map<int32_t, const Expression*> enum_values_;  // An array of all, by the modifier of their type.
   bool is_in_view_ = false;

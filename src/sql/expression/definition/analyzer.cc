@@ -383,7 +383,8 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
     return sequence_call(function, std::move(arguments));
   }
   if (function == "make_interval") return interval_call(written, std::move(arguments));
-  Term term{call, text, quote_identifier(function), std::move(arguments)};
+  Term term{call, text, context_.name_of_extension_function(function).value_or(quote_identifier(function)),
+            std::move(arguments)};
   if (written.has_sql_syntax) {
     term.kind = sql_call;
     term.text = function;
@@ -552,7 +553,7 @@ TermPointer Analyzer::converted(TermPointer term, Type type, bool is_implicit) {
   if (term->type.is(unknown) && term->is_literal()) {
     Term typed{.kind = term->kind, .type = type, .type_name = context_.name_of_type(type)};
     if (term->kind == literal && is_object_reference(type.element())) {
-      typed.text = type.is(regclass) ? context_.name_of_sequence(term->text) : term->text;
+      typed.text = type.is_array ? term->text : context_.name_of_object(type.id, term->text);
     } else if (term->kind == literal) {
       append_text(type, parse_text(type, term->text, context_.time, arena_), context_.time.zone, typed.text);
     }

@@ -32,12 +32,14 @@ struct DefinitionContext {
 
   std::function<Declared(std::string_view column)> type_of_column;
   std::string_view name_of_row = {};  // That of the table, unless a column has it too.
-  // How a sequence is to be named, given how the definition names it.
-  std::function<std::string(std::string_view written)> name_of_sequence;
+  // How an object is to be named, given how a literal of regclass or its kin names it.
+  std::function<std::string(TypeId kind, std::string_view written)> name_of_object;
   std::function<Declared(const ast::TypeName&)> find_type;
   std::function<std::string(Type)> name_of_type;
   // Nothing for a built-in function.
   std::function<std::optional<Callee>(const ast::FunctionCall&)> find_function;
+  // Nothing unless PostgreSQL has that built-in function only with an extension.
+  std::function<std::optional<std::string>(std::string_view)> name_of_extension_function;
   TimeContext time;
   bool keeps_qualifiers = false;  // For OLD and NEW.
 };

@@ -201,6 +201,7 @@ struct DropIdentity {
 struct SetStorageOptions {
   List<Option> options;
   std::optional<bool> is_unlogged = {};
+  bool resets = false;
 };
 
 struct AlterAction : OneOf<AddColumn, AddConstraint, DropColumn, DropConstraint, ValidateConstraint,
@@ -264,6 +265,7 @@ struct CreateViewStmt {
   Identifiers columns;
   std::string_view query;  // As it was written.
   bool or_replace;
+  List<Option> options = {};
 };
 
 struct CreateMaterializedViewStmt {

@@ -233,7 +233,9 @@ ast::Stmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
     return make<ast::Stmt>(
         ast::AlterTableStmt{table_name(*raw.relation), {}, raw.missing_ok != 0, type, arena_.make(clause)});
   }
-  if (type != ast::ObjectType::table) {
+  const bool sets_options = first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
+                            first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+  if (type != ast::ObjectType::table && !(type == ast::ObjectType::view && sets_options)) {
     unsupported(fmt::format("ALTER {} ... {}", feature_name(raw.objtype), feature_name(first.subtype)));
   }
   if (raw.n_cmds == 1 && first.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity) {
@@ -243,8 +245,8 @@ ast::Stmt Transformer::alter_table(const PgQuery__AlterTableStmt& raw) {
         ast::ReplicaIdentityStmt{table_name(*raw.relation), identity == "f", raw.missing_ok != 0});
   }
   const auto action = [&](const RawNode& node) { return alter_action(*node.alter_table_cmd); };
-  return make<ast::Stmt>(ast::AlterTableStmt{table_name(*raw.relation),
-                                             each(nodes(raw.cmds, raw.n_cmds), action), raw.missing_ok != 0});
+  return make<ast::Stmt>(ast::AlterTableStmt{
+      table_name(*raw.relation), each(nodes(raw.cmds, raw.n_cmds), action), raw.missing_ok != 0, type});
 }
 
 ast::AlterAction Transformer::alter_action(const PgQuery__AlterTableCmd& command) {
@@ -293,8 +295,10 @@ ast::AlterAction Transformer::alter_action(const PgQuery__AlterTableCmd& command
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
       return make<AlterAction>(ast::SetStorageOptions{{}, /*is_unlogged=*/true});
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
       return make<AlterAction>(ast::SetStorageOptions{options(items_of(*command.def))});
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions:
+      return make<AlterAction>(
+          ast::SetStorageOptions{.options = options(items_of(*command.def)), .resets = true});
     default:
       unsupported("ALTER TABLE ... " + feature_name(command.subtype));
   }

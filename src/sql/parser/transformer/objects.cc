@@ -233,11 +233,10 @@ ast::RuleStmt Transformer::create_rule(const PgQuery__RuleStmt& raw) {
 
 ast::CreateViewStmt Transformer::create_view(const PgQuery__ViewStmt& raw) {
   reject(*raw.view->relpersistence != 'p', "a temporary view");
-  reject(raw.n_options > 0, "a view with options");
   reject(raw.with_check_option != PG_QUERY__VIEW_CHECK_OPTION__NO_CHECK_OPTION, "WITH CHECK OPTION");
   select(*raw.query->select_stmt);  // For its refusals.
   return {table_name(*raw.view), identifiers(nodes(raw.aliases, raw.n_aliases)), text(view_query_()),
-          raw.replace != 0};
+          raw.replace != 0, options(nodes(raw.options, raw.n_options))};
 }
 
 ast::CreateTableAsStmt Transformer::create_table_as(const PgQuery__IntoClause& into, const RawNode& query,

@@ -1,0 +1,13 @@
+# A name in a literal of a view missed a rename, and then meant another object
+
+**Found by:** The manual listed it for `regtype`. Reading showed the same for `regproc` and `regnamespace`, for defaults and checks, and for a
+`regclass` that no cast marks, as in `DEFAULT next_id('invoice_seq')`.
+
+**Cause:** Literals that name a relation were found by their syntax, and stored as ids. All others stayed names, which each reader looked up in its own search path.
+
+**Fix:** The binder lists every literal that it takes for regclass or its kin, however that came about. `lock_named_by` in `name_literals.h` decides what is stored.
+A stored expression gets a cast where it had none, since its dependencies are read from its text. What has no id of its own is refused:
+a role, as in PostgreSQL, an array of a user's type, and an array literal of users' names.
+Definitions of earlier versions get their ids in the check after the upgrade (`name_upgrade.h`).
+
+**Test:** `test/differential/test_what_definitions_name.py` and `test/old_data/test_old_names.py`.
