@@ -4,7 +4,7 @@
 //        and its latency counts from when it was due. So an outage shows in the latencies, not as a gap.
 //   LG2. A transaction that fails is sent again until it succeeds, on whichever connection is free first.
 //   LG3. A payment may turn out to be posted already only if an earlier attempt ended with an unknown
-//   outcome.
+//        outcome.
 #pragma once
 
 #include <deque>

@@ -3,11 +3,9 @@
 // is wanted.
 //   VP1. Unless it asks otherwise, every reader gets the whole value, as it was written.
 //   VP2. A reader may name parts that it does not want. Those of them that are stored by themselves then read
-//   as a
-//        single zero byte.
+//        as a single zero byte.
 //   VP3. Whoever has read a locked row in that way may write it back, and name parts that it has not changed.
-//   Those
-//        stay as they are, whether they were left out or not.
+//        Those stay as they are, whether they were left out or not.
 #pragma once
 
 #include <cstdint>

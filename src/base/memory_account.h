@@ -13,8 +13,8 @@
 //        each hole once, and every user pays for those around its own blocks. So whoever fragments the heap
 //        is the one who runs out.
 //   MA6. What a connection was granted as spillable counts as another's when it asks for memory that it
-//   cannot
-//        do without. So it has room for the buffers with which it spills, though its share has shrunk since.
+//        cannot do without. So it has room for the buffers with which it spills, though its share has shrunk
+//        since.
 #pragma once
 
 #include <atomic>

@@ -1,8 +1,7 @@
 // BatchPlan cuts a batch of mutations into runs, one for each leaf, and splits the leaves that lack room. It
 // changes no key. One task uses it.
 //   PL1. A run whose priors are known, and whose leaf has the leeway, is planned from the directory alone.
-//   Only
-//        the other leaves are fetched, a window of them at a time.
+//        Only the other leaves are fetched, a window of them at a time.
 //   PL2. It holds no latch between two leaves, so a plan may be out of date as soon as it is made.
 //   PL3. Of thousands of scattered leaves, some are always all but full, and the next batch would fill one
 //        before this one commits. So such a plan splits those too that would have room for only a few more

@@ -3,8 +3,7 @@
 // not know who leads, so the primary keeps an idle connection to each (storage/fleet/tunnels.h), and the node
 // says on it where it wants to go. Any thread may call it.
 //   DT1. A tunnel carries bytes. The two ends shake hands and encrypt as ever, so the primary can neither
-//   read
-//        nor forge what they say (R12).
+//        read nor forge what they say (R12).
 //   DT2. The direct way is tried first, each time. Bulk data avoids the primary whenever it can (R13).
 #pragma once
 

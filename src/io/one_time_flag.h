@@ -3,8 +3,8 @@
 //   OF1. A flag counts once. It counts again only after a start without it.
 //   OF2. Its use is durable before it has any effect.
 //   OF3. The directory may be a copy from before that use, and so may any other record of it. So a flag
-//   counts
-//        only when the operator removes a file that this very start has made, which no copy can repeat.
+//        counts only when the operator removes a file that this very start has made, which no copy can
+//        repeat.
 #pragma once
 
 #include <string>

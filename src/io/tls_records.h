@@ -5,8 +5,7 @@
 //   TR2. No byte is passed on before its record has been authenticated. After a bad record all reads fail.
 //   TR3. It changes its key well before the 2^24.5 records that section 5.5 allows AES-GCM.
 //   TR4. No data is sent after a bad record, a fatal alert or its own goodbye. The next write fails, and
-//   tells
-//        the peer of a bad record by an alert.
+//        tells the peer of a bad record by an alert.
 #pragma once
 
 #include <memory>

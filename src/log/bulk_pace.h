@@ -11,7 +11,7 @@
 //        offered. Admission slows everybody alike, so it must not come to that for bulk work's sake.
 //   BW5. Beside short commits, no group is larger than `largest_group_bytes`. A larger commit comes in parts.
 //   BW6. A few short commits for each large one do not count. A load has some of its own, for its small
-//   tables and its sequences.
+//        tables and its sequences.
 //   BW7. Beside short commits, long work also waits while the log is congested, whatever the cause. BW2
 //        holds for that too. A task for whose locks a payment waits is no long work (io/tasks/priority.h).
 #pragma once

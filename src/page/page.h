@@ -4,8 +4,7 @@
 //   G2. Whether a change fits depends on the entries and fences alone, never on how they are laid
 //       out, so every role that applies the same redo agrees.
 //   G3. A slice is a leaf cut down to narrower fences. It has the leaf's id, version and, at most, its free
-//   space,
-//       so a change inside its fences applies to it only if it applies to the whole leaf.
+//       space, so a change inside its fences applies to it only if it applies to the whole leaf.
 //   G4. After verify() or read_image() succeeds, no accessor reads outside the page.
 //   G5. A page that lacks a record of its log, since that did not apply, is quarantined until it is
 //       formatted anew. The mark travels with every copy, and expect() refuses such a page.
@@ -14,8 +13,7 @@
 //   G7. A node names its tree by a root and a generation, and no two trees ever have both in common. A slice
 //       leaves the generation out.
 //   G8. A slice may lie in less memory than a page: its extent. Only assign() copies such a one. A change
-//   that
-//       exceeds room_bytes() fails, and a format must not be applied to it.
+//       that exceeds room_bytes() fails, and a format must not be applied to it.
 #pragma once
 
 #include <array>

@@ -5,7 +5,7 @@
 //   B3. No call waits long for a memory node, and eviction never does (R4).
 //   B4. Reaching a resident page touches only that page's own entry and frame.
 //   B5. A memory node can forge the entries of a leaf that it is asked for, and nothing else
-//   (misses/screen.h).
+//       (misses/screen.h).
 #pragma once
 
 #include <memory>

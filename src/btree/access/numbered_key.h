@@ -4,8 +4,7 @@
 //   NK2. The draw comes as late as it can, just before the redo of the key's own leaf. Whoever holds the
 //        counter waits for no page, frame or log space.
 //   NK3. Until then the key holds a guess. If the number belongs in another leaf, that is a lost race like
-//   any
-//        other. So such a mutation has no prior, and is never written blindly.
+//        any other. So such a mutation has no prior, and is never written blindly.
 #pragma once
 
 #include <endian.h>

@@ -1,8 +1,8 @@
 // Prefetcher starts to fetch the leaves that will be wanted soon, so that their misses overlap. It
 // finds them through their parents, and asks for as little of each as will do. Any task may call it.
 //   H1. Only fetch_keys(), await_keys(), await_rest() and glimpse_value() suspend. If an inner node on the
-//   way is not resident, it fetches that instead. H2. It may be wrong about a leaf, since it holds no latch
-//   for long. That costs only time.
+//       way is not resident, it fetches that instead.
+//   H2. It may be wrong about a leaf, since it holds no latch for long. That costs only time.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

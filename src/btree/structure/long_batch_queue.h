@@ -1,8 +1,7 @@
 // Batches of thousands of scattered leaves spoil each other's plans: while one waits for a leaf that it must
 // split, another fills the next. So once one of them keeps losing, they take turns. Any task may call it.
 //   LB1. It is only a courtesy. Whoever has waited for a while goes ahead without its turn, so a batch that
-//   is
-//        stuck on storage does not hold up the errors of the others.
+//        is stuck on storage does not hold up the errors of the others.
 #pragma once
 
 #include <atomic>

@@ -4,7 +4,7 @@
 //   P1. A pid means something only in the PID namespace in which it was given, so that is recorded beside it.
 //       From elsewhere, as from outside the cluster's container, the process is running but has no pid.
 //   P2. It also inherits a shared lock on the cluster's directory, which shows even if the pid file is
-//   removed.
+//       removed.
 #pragma once
 
 #include <sys/types.h>

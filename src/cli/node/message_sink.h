@@ -1,8 +1,7 @@
 // MessageSink writes a node's messages to a descriptor, from a thread of its own. Any thread may log.
 //   MS1. A descriptor that does not drain, such as a stalled journal or a file on a hung disk, holds nobody
-//   up
-//        for more than a moment. Messages wait in a bounded queue, and those that do not fit are dropped and
-//        counted.
+//        up for more than a moment. Messages wait in a bounded queue, and those that do not fit are dropped
+//        and counted.
 //   MS2. While it drains, a message has been written when its caller goes on, so a crash does not lose it.
 #pragma once
 

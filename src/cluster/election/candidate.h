@@ -8,8 +8,8 @@
 //       gives the writer time when it is they that have been away.
 //   E5. etcd can hold it back for a few seconds only, whatever it says and however often that changes.
 //   E6. One that is cold gives a warm one a head start, and one that is not fit to lead gives a longer one to
-//   all. E7. The only standby of a writer that has vanished needs no turn. The zone that took the writer has
-//   often
+//       all.
+//   E7. The only standby of a writer that has vanished needs no turn. The zone that took the writer has often
 //       taken etcd's leader too, and etcd then needs a second or more to elect another.
 #pragma once
 

@@ -3,9 +3,8 @@
 //   CP1. It takes a standby that did far better in the same trial, twice in a row. So one pause moves
 //        nothing, and neither does a quota or an overloaded host that both nodes share.
 //   CP2. A node that has begun to crawl soon after taking the lead, three times in a row, does not offer
-//   itself
-//        for a while, which grows each time. So slowness that follows the lead around, as swapping would,
-//        does not make the lead bounce.
+//        itself for a while, which grows each time. So slowness that follows the lead around, as swapping
+//        would, does not make the lead bounce.
 #pragma once
 
 #include <algorithm>

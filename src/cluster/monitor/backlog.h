@@ -5,8 +5,7 @@
 //   BM2. A load that merely saturates the primary has no backlog, since its rate is no lower than usual.
 //   BM3. A crowd counts as usual once the backlog has not grown for five minutes. A lower rate never does.
 //   BM4. A crowd on a machine whose host withholds an eighth of its time is reported whatever the rate, since
-//   a
-//        load that began on such a machine has no usual one.
+//        a load that began on such a machine has no usual one.
 #pragma once
 
 #include <bitset>

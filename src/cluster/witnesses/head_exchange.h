@@ -4,8 +4,7 @@
 //   HX1. It asks only after the takeover, and calls a head safe only while it holds the lease. So every head
 //        that a predecessor has called safe was with the witnesses before the first question.
 //   HX2. It overwrites only what it has read before it last found that it holds the lease. With WT2, a
-//   deposed
-//        primary therefore never overwrites a successor's head.
+//        deposed primary therefore never overwrites a successor's head.
 //   HX3. A keeper is given a head only when its own log has that point. Otherwise a liar could have the log
 //        abandon the point, and the keeper would have forgotten the head before.
 // Only tasks of the worker that made it may call it. Destroy it before the Seal.

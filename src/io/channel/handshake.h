@@ -1,11 +1,9 @@
 // The exchange that opens a channel (docs/internals/channel.md).
 //   HS1. It succeeds only between nodes with the same format version and cluster id.
 //   HS2. Each end proves its role. The caller's has the right to the service, and the server's is the one
-//   that
-//        offers it (io/rights.h). A recorded exchange is of no use, to a false caller or server.
+//        that offers it (io/rights.h). A recorded exchange is of no use, to a false caller or server.
 //   HS3. The server is the one that listens at the address which was called. So a relay can neither stand in
-//   for
-//        a node nor lead a caller to another one.
+//        for a node nor lead a caller to another one.
 //   HS4. All that follows is encrypted, unless both ends are on loopback. The proofs cover the greetings, so
 //        nobody in between can talk the ends out of it.
 //   HS5. A caller's greeting holds a ticket, which nobody can make without the file of a role. It can be

@@ -1,8 +1,8 @@
 // A receive that stays in the kernel for message after message, into buffers that a ring's sockets share. It
 // saves setting up a request, and taking it down, for each message of a client.
 //   MR1. Bytes stay in the shared buffers until they are read, so a flood takes no more memory. If the
-//   buffers
-//        run out, or a message fills one, the receive ends, and its socket goes back to single receives.
+//        buffers run out, or a message fills one, the receive ends, and its socket goes back to single
+//        receives.
 //   MR2. The ring that started it delivers to it. A task of any worker may read from it (N1 in io/network.h).
 #pragma once
 

@@ -3,8 +3,7 @@
 //        have it refreshed aside. So a slow or dead name server delays no failover.
 //   RS2. A lookup goes on when its caller has given up, and serves the next.
 //   RS3. Lookups run on a few threads of their own, which start when needed. One that cannot start is an
-//   error
-//        for its caller, not the end of the process.
+//        error for its caller, not the end of the process.
 #pragma once
 
 #include <functional>

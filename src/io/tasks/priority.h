@@ -5,8 +5,7 @@
 //   TP2. Inside a BackgroundScope a task is long work from the start, and stays so when it wakes.
 //   TP3. While a task has been lent priority it is short work, whatever it has used.
 //   TP4. A hurried task goes before the others that are ready when it wakes, and what it writes to a socket
-//   leaves
-//        before the turn ends.
+//        leaves before the turn ends.
 // On an ordinary thread none of this has any effect.
 #pragma once
 

@@ -3,8 +3,7 @@
 // caches. So such a task only waits on its own stack, and works on one of a few that are warm. It belongs to
 // one worker.
 //   SP1. Borrowing never waits. When all stacks are lent, as while thousands wait for one lock, a task works
-//   on
-//        its own. A further stack for each would cost them more memory than having no pool.
+//        on its own. A further stack for each would cost them more memory than having no pool.
 //   SP2. The process pays for the pool's stacks.
 #pragma once
 

@@ -9,8 +9,7 @@
 //        not suspend: a request that has to wait is marked so, and its own task then does the waiting.
 //   TB5. Long work (io/tasks/priority.h), and an ordinary thread, run the stage for themselves at once.
 //   TB6. The tasks of a prompt batch hold something that others may want, such as row locks. So it gathers
-//   only
-//        while the next ready task is expected to join it, and runs before any other task does.
+//        only while the next ready task is expected to join it, and runs before any other task does.
 #pragma once
 
 #include <absl/functional/function_ref.h>

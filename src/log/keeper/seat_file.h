@@ -1,8 +1,7 @@
 // SeatFile is a second home for what a keeper needs to answer for its seat (MB4) once its control file is
 // lost: its id, and the last membership and epoch that it has adopted. It has the control file's layout.
 //   SF1. If it exists, it has each membership before the control file does. So a keeper that starts from it
-//   has
-//        forgotten no replacement, and cannot help former keepers to an election.
+//        has forgotten no replacement, and cannot help former keepers to an election.
 #pragma once
 
 #include "log/keeper/control_file.h"

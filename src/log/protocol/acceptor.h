@@ -7,7 +7,7 @@
 //   AC4. lease_remaining() covers every lease that this keeper has granted, in any incarnation.
 //   AC5. It follows no writer of another history, whatever the epochs say (LI3).
 //   AC6. It promises nothing once it knows that it is retired, unless a later membership has undone that
-//   step.
+//        step.
 #pragma once
 
 #include <tuple>

@@ -15,7 +15,7 @@
 //   CT7. A writer that has lost its admitted majority looks at the record before it admits anybody, and stops
 //       if that names a successor (RL1).
 //   CT8. A keeper that comes back with a vote has it on the operator's word, which may be for an old copy. It
-//   counts only after a look at the record, and never for a writer that may have a successor.
+//        counts only after a look at the record, and never for a writer that may have a successor.
 #pragma once
 
 #include <deque>

@@ -3,8 +3,7 @@
 // docs/guide/security.md explains what a membership needs instead.
 //   KK1. One that a writer has signed is believed, whoever shows it.
 //   KK2. One without a signature that can be checked, as after an upgrade or a change of the secret, is
-//   believed
-//        if it has only voters that the asker knows, and as many.
+//        believed if it has only voters that the asker knows, and as many.
 //   KK3. One that `--create` has made is also believed if the asker knows two of its voters, and all of them
 //        answer. If it were a lie, one of the two would show a later one.
 //   KK4. An asker that knows no keepers believes every membership. So does one without a secret.

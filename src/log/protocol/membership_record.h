@@ -5,7 +5,7 @@
 //   MR2. Only a writer writes it, and only if it has held its lease since it read the record. Nobody puts it
 //        back from memory, since what they remember may be old.
 //   MR3. It does so only once its marker is durable. So some voter of any proof has log of that epoch, or of
-//   a later one.
+//        a later one.
 // Any task may call it.
 #pragma once
 

@@ -1,8 +1,8 @@
 // Responder is the client as a session sees it, and the only way from a session to the socket.
 // It gathers replies, and sends them when asked to or when they grow large.
 //   O1. Each reply says, as it is written, whether it depends on the log. The session's Gate knows up to
-//   which
-//       position. Replies leave only after a confirm() for them that began when they were all written (W1).
+//       which position. Replies leave only after a confirm() for them that began when they were all written
+//       (W1).
 //   O2. If that fails they are dropped, only the failure is reported, and nothing is left of what their
 //       statements did. If they may have included a commit, the connection ends instead (W2).
 //   O3. No driver is left with a refusal as the only answer to its Sync. psycopg would wait for no
@@ -11,8 +11,7 @@
 //   O4. A refusal stands until the session has disowned what was dropped. Until then every confirm() gives it
 //       again, and it takes the place of any other error. No state lets a reply pass unconfirmed.
 //   O5. A DISCARD ALL that is refused or stopped ends the connection. PgBouncer would ignore an error, and
-//   give
-//       the former client's search path and temporary tables to the next.
+//       give the former client's search path and temporary tables to the next.
 #pragma once
 
 #include <algorithm>

@@ -3,15 +3,12 @@
 // here, it holds no page and no lock, and none of its work can be wasted. It belongs to one worker.
 //   G1. Tasks pass in the order in which they came.
 //   G2. Nobody keeps a place from others for longer than `patience`. Once somebody has waited that long,
-//   places
-//       are added until the worker is busy with short work. So long statements, lock waits and stuck clients
-//       do not shut the others out (W4).
+//       places are added until the worker is busy with short work. So long statements, lock waits and stuck
+//       clients do not shut the others out (W4).
 //   G3. A transaction keeps its place while it waits for its client, since it will soon want the worker
-//   again.
-//       Places are added at once if that leaves the worker idle, as distant clients would.
+//       again. Places are added at once if that leaves the worker idle, as distant clients would.
 //   G4. Such a transaction then counts three times, since it holds its rows over round trips, and each
-//   further
-//       one makes those longer.
+//       further one makes those longer.
 //   G5. Whoever times out or is cancelled in the line leaves it without a place, to report that.
 #pragma once
 

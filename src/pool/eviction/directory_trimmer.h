@@ -3,8 +3,7 @@
 //   DT1. It does nothing while the directory is within its limit, which is a quarter more than the memory
 //        nodes and the local cache hold. So a database that fits into those forgets nothing.
 //   DT2. A block that was used within the idle time stays. So a hot set that is spread thinly over many
-//   blocks
-//        makes the directory larger than its limit, and is not learned over and over.
+//        blocks makes the directory larger than its limit, and is not learned over and over.
 #pragma once
 
 #include <atomic>

@@ -3,8 +3,8 @@
 //   DG1. A copy matches only if it has the id, version and content with which its page last left, however
 //        that is laid out. Other leaves have no digest, since a slice could not be checked against one.
 //   DG2. A standby also guards what its primary does, such as the layers of a large commit, or as a successor
-//   it
-//        would have to read them from storage. It hears of them late, so it presumes that of every new tree.
+//        it would have to read them from storage. It hears of them late, so it presumes that of every new
+//        tree.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,8 +1,7 @@
 // The page directory: an entry of 16 bytes for every page in or near the hot data. Entries come in blocks of
 // consecutive pages, and a flat table leads from a page's id to its block (journal/bounded-directory.md).
 //   D1. An entry never moves. A pointer to it needs no revalidation until its task suspends, or for as long
-//   as
-//       that has a pin on the page or a Hold. That is why a page's latch and pins live here and not in its
+//       as that has a pin on the page or a Hold. That is why a page's latch and pins live here and not in its
 //       frame.
 //   D2. While a page is not resident, its entry holds the page's exact version, or says that the
 //       version has yet to be learned from storage (R8). While it is resident, the page holds it.

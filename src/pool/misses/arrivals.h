@@ -1,8 +1,7 @@
 // Arrivals lets a task sleep once for all the pages that it has prefetched. Only tasks of one worker may call
 // it.
 //   AR1. It is a hint. The wait ends when each fetch has been answered or is late, and it leaves out pages
-//   that
-//        others were fetching, or that come from storage. So pin() may still have to wait.
+//        that others were fetching, or that come from storage. So pin() may still have to wait.
 //   AR2. A fetch knows its Arrivals only by a ticket. So an Arrivals may go at any time, and an answer that
 //        comes after that at worst ends another's wait early.
 #pragma once

@@ -4,12 +4,10 @@
 // call it, under the page's latch.
 //   BL1. Only leaves without a digest take blind writes, and only edits.
 //   BL2. So the version that a fetch needs may not be durable yet. It asks for the last one that was
-//   forwarded,
-//        and rolls the copy forward from the log's tail. A reader thus never waits for the log, or starts
-//        again because of a writer.
+//        forwarded, and rolls the copy forward from the log's tail. A reader thus never waits for the log, or
+//        starts again because of a writer.
 //   BL3. A leaf that is being read from storage takes none. Storage gives only its latest version, and a
-//   stream
-//        of writes could outdate every request.
+//        stream of writes could outdate every request.
 #pragma once
 
 #include <optional>

@@ -7,7 +7,7 @@
 //   I3. What is resident never shrinks, so a pin that was satisfied stays satisfied.
 //   I4. A page in a whole frame never gets a small one, so what create() has pinned can be formatted.
 //   I5. A leaf's copy that is as new as was asked for, and lacks only blind writes, is first rolled forward
-//   (BL2).
+//       (BL2).
 #pragma once
 
 #include "log/tail_view.h"

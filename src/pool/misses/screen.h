@@ -1,16 +1,14 @@
 // Screen looks at what a fetched copy says, where its checksum, id and version (R2) show only that nothing
 // happened to it by accident. A node that has been taken over can make those fit. Any thread may call it.
 //   S1. Every resident page is safe to search and to change, wherever it came from, and each child of an
-//   inner
-//       node is a page that a tree can have.
+//       inner node is a page that a tree can have.
 //   S2. A memory node is believed about the entries of a leaf, and about nothing else. All pointers, the
 //       allocator's maps, and each page's kind, tree, level and fences are as storage or this primary has had
 //       them. So no copy leads a read, a write, a split, a merge or a drop to any page but itself.
 //   S3. In a root, or in a guarded tree, it is not even believed about those. By S2 a copy cannot deny
 //       that it is of such a tree.
 //   S4. If the asker's own descent has shown that the parent gives the asked keys to this version of the
-//   leaf,
-//       then a slice of that tree and version, within those keys, needs no second look at the parent.
+//       leaf, then a slice of that tree and version, within those keys, needs no second look at the parent.
 // A leaf is compared with its parent, and any other page with its digest. What neither can prove is read from
 // storage.
 #pragma once

@@ -19,8 +19,7 @@
 //   TF6. The copy in another pool may be missing, or lack redo that the home will not be sent. The home then
 //        gives it up like any stale copy, and the next sweep asks a store.
 //   TF7. Nobody waits for pages that merely move within a pool, or that a standby takes from the primary's.
-//   Those
-//        go only as fast as a CongestionWindow allows.
+//        Those go only as fast as a CongestionWindow allows.
 #pragma once
 
 #include <map>

@@ -7,8 +7,8 @@
 //   RP3. A record that does not follow its page's version is an error. The pool must then be given up.
 //   RP4. It never waits for a reader. One may meet a group half applied, but only beyond its own snapshot.
 //   RP5. An absent page that has a digest keeps one when it changes. It is rebuilt from the tail if it is
-//   young, and otherwise
-//        fetched from the standby's own memory node, while the old digest can still prove that copy.
+//        young, and otherwise fetched from the standby's own memory node, while the old digest can still
+//        prove that copy.
 #pragma once
 
 #include <memory>

@@ -3,12 +3,10 @@
 //   WM1. A page comes from storage at the exact version that the directory had. The records that have been
 //        applied since are then applied to it too, under its latch, so it is installed as the latest (R2).
 //   WM2. It asks no memory node for a page. That could overtake the forwarder, and the pages that it wants
-//   most
-//        have no digest by which to prove a copy (S2).
+//        most have no digest by which to prove a copy (S2).
 //   WM3. Leaves are read one at a time, and only if they have been hot in two sweeps over the database.
 //   WM4. It takes over the digest of each page that has left the primary's cache, if it has the same version
-//   of that
-//        page. Without it, a successor could not use the copy on its own memory nodes (S2).
+//        of that page. Without it, a successor could not use the copy on its own memory nodes (S2).
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

@@ -1,12 +1,11 @@
 // Activity is what one session shows of itself to others, and their handle to stop it.
 //   AC1. Publishing writes only to the session's own memory, so it costs the same however many sessions there
-//   are. AC2. Other threads reach it only through the ActivityRegistry, which it leaves before anything that
-//   it
+//        are.
+//   AC2. Other threads reach it only through the ActivityRegistry, which it leaves before anything that it
 //        refers to is destroyed.
 //   AC3. A session is shown as idle before its client has the answer, so whoever has heard from it sees that.
 //   AC4. The times that are shown come from the wall clock, since they must agree with now() in SQL. No
-//   duration
-//        does, since that clock may be set.
+//        duration does, since that clock may be set.
 #pragma once
 
 #include <atomic>

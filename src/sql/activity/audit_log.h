@@ -3,8 +3,7 @@
 //        None is cut.
 //   AU2. Their number is not limited, or a user could hide one statement behind a burst of others.
 //   AU3. A change is logged before it is made, so no crash can hide it. Unless the process dies, it is logged
-//   once
-//        more with its outcome. It counts as committed only once that is durable.
+//        once more with its outcome. It counts as committed only once that is durable.
 #pragma once
 
 #include <string>

@@ -2,8 +2,8 @@
 // finds who blocks whom and logs that, and ends the statements of clients that have gone. Any thread may call
 // it.
 //   AM1. A transaction is reported once it has kept others waiting for a second, and until that ends. The
-//   waiters
-//        need not be the same all along: payments that give up after 100 ms and try again are stopped too.
+//        waiters need not be the same all along: payments that give up after 100 ms and try again are stopped
+//        too.
 //   AM2. Its findings name no user and no statement, since they are served without a login. The log does.
 #pragma once
 

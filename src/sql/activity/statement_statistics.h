@@ -1,8 +1,7 @@
 // StatementStatistics sums up the statements that have run, for each user, database and fingerprint: what
 // pg_stat_statements shows. Any thread may call it.
 //   SS1. A statement that a worker has run lately is recorded without touching a shared cache line. Its
-//   counts
-//        stay with that worker until somebody reads them.
+//        counts stay with that worker until somebody reads them.
 //   SS2. It keeps max_entries at most, and drops those that were called least of late.
 #pragma once
 

@@ -5,8 +5,7 @@
 //   T3. A column keeps its number, and no other ever gets it. Drivers cache a column's name by that number,
 //       and would otherwise write to the column that had moved up.
 //   T4. A partitioned table holds no rows, so its trees stay empty. Each of its partitions has its columns,
-//   in
-//       the same positions, and a copy of each of its constraints and valid indexes.
+//       in the same positions, and a copy of each of its constraints and valid indexes.
 #pragma once
 
 #include <algorithm>

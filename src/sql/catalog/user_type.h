@@ -1,8 +1,8 @@
 // An enum, a domain or a composite type. Its name lies among those of the relations.
 //   UT1. An enum takes two ids. The second is the OID of its array type.
 //   UT2. The values of a domain have the type that it is based on. Only columns, casts and parameters know of
-//   the domain. UT3. Stored text names it by its id, as pg_catalog."16390", so it follows a rename (see
-//   references.h).
+//        the domain.
+//   UT3. Stored text names it by its id, as pg_catalog."16390", so it follows a rename (see references.h).
 #pragma once
 
 #include "sql/catalog/search_path.h"

@@ -1,8 +1,7 @@
 // Making a table's stored rows and indexes agree with its new definition (docs/guide/schema-changes.md).
 //   MG1. It goes by the latest rows, whatever the isolation level.
 //   MG2. It reads no row unless there is an index to build or a constraint to check, and rewrites none unless
-//   the
-//        primary key changes or each row needs a value of its own. Whatever it does with rows, it does
+//        the primary key changes or each row needs a value of its own. Whatever it does with rows, it does
 //        online.
 #pragma once
 

@@ -5,8 +5,8 @@
 //        now. So the table's own, empty tree is truncated then, and V7 in catalog_view.h refuses that
 //        snapshot.
 //   PD3. A DETACH CONCURRENTLY that has to wait first commits that the partition is leaving. Statements on
-//   the
-//        table then omit it, unless their transaction's snapshot is older. DDL and cascades still reach it.
+//        the table then omit it, unless their transaction's snapshot is older. DDL and cascades still reach
+//        it.
 #pragma once
 
 #include <memory>

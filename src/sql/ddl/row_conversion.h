@@ -1,11 +1,9 @@
 // RowConversion is the Derivation of every schema change. It turns a row of the old table into one of the
 // new, checks that against the new constraints, and encodes it for the trees that the new table still lacks.
 //   RC1. A value that differs each time it is computed, such as a serial number or a row id, is remembered in
-//   a
-//        tree of its own, under the old row's key. So all versions of a row get the same one (DV1).
+//        a tree of its own, under the old row's key. So all versions of a row get the same one (DV1).
 //   RC2. If such a value is computed from columns, as in USING balance + random(), it is remembered under
-//   their
-//        values too. So a version in which they have changed gets a new one, and no update is lost.
+//        their values too. So a version in which they have changed gets a new one, and no update is lost.
 #pragma once
 
 #include <map>

@@ -2,10 +2,11 @@
 // (journal/foreign-keys.md).
 //   FK1. A child holds its parent's key, in mode key_share, from before it finds the parent until it ends.
 //   FK2. Whoever removes a parent's key holds it in mode `update` from before it looks for children until it
-//   ends. FK3. Both look at the latest rows, whatever their isolation level. So the later of the two sees the
-//   other's work. FK4. A check that passes stays true but for the transaction's own later writes, which have
-//   checks of their own.
-//        So every check is tried early, and only those that fail are kept until they are due.
+//        ends.
+//   FK3. Both look at the latest rows, whatever their isolation level. So the later of the two sees the
+//        other's work.
+//   FK4. A check that passes stays true but for the transaction's own later writes, which have checks of
+//        their own. So every check is tried early, and only those that fail are kept until they are due.
 //   FK5. A child never goes to a row that has taken its parent's key during its wait, or since its snapshot.
 //   FK6. Each check and action has its place in the queue of AFTER triggers, as in PostgreSQL. A trigger that
 //        comes earlier may supply the parent, or save the children from a cascade.

@@ -1,13 +1,12 @@
 // PublicationGaps knows the publications for which one session's transaction cannot be sent whole.
 //   GA1. A statement captures by the publications of its plan. If one changes for a table that the
-//   transaction
-//        has written to, its earlier and later statements disagree.
+//        transaction has written to, its earlier and later statements disagree.
 //   GA2. ALTER PUBLICATION prevents that by waiting for the writers that it can see. Any other writer under a
 //        publication that goes on existing fails with 40001.
 //   GA3. CREATE and DROP PUBLICATION wait for nobody. Such a transaction is marked in the feed, and so is the
 //        one that drops. A consumer of that publication gets an error there. A new slot begins after them.
 //   GA4. One that drops a publication and makes it again is marked only if it writes to its tables in
-//   between.
+//        between.
 #pragma once
 
 #include <set>

@@ -3,8 +3,7 @@
 // it.
 //   RS1. Sharers never wait for each other. A holder of the key does not hold up a change of other columns.
 //   RS2. A writer has the engine's lock, and so need only wait for sharers. But a child takes no such lock,
-//   so
-//        whoever may remove a parent's key leaves a hold for children to find.
+//        so whoever may remove a parent's key leaves a hold for children to find.
 //   RS3. A waiter waits for a lock in the engine that the holder has until it ends. So the engine sees
 //        deadlocks and timeouts, and reports the wait. A holder that rolls back to a savepoint changes to a
 //        new lock, so that its waiters look again.

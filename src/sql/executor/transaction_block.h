@@ -5,8 +5,8 @@
 //   B2. An error undoes the work since the last savepoint at once, and so releases its locks,
 //       although the block stays failed until the client ends it.
 //   B3. A function that has written and then failed is rolled back, even if its error is dropped, as by a
-//   join
-//       that has read ahead of its LIMIT. The error comes again before anything is committed or released.
+//       join that has read ahead of its LIMIT. The error comes again before anything is committed or
+//       released.
 //   B4. Once a confirmation has been refused, nothing is committed before abort().
 #pragma once
 

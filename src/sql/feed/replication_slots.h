@@ -10,8 +10,7 @@
 //   RP6. A slot is made, lost or dropped in the record first, and only then in memory. So no failover takes
 //        back what anybody has seen.
 //   RP7. A new timeline may be that of an old copy, whose positions were given out for other commits. So
-//   until a
-//        slot is streamed again, a consumer that has come beyond the timeline's start is refused.
+//        until a slot is streamed again, a consumer that has come beyond the timeline's start is refused.
 //   RP8. Nothing is added to the feed before what open() has found is recorded. From a later end, the next
 //        primary would not come to the same verdict.
 //   RP9. The backlog of 0.3.0 is not given for a publication that was made since.

@@ -2,7 +2,7 @@
 // times the size of the text (journal/long-inserts.md). The grammar gets the statement with only its first
 // row.
 //   VR1. The tree is the one that the grammar would have given. Whatever might mean something else is left to
-//   it.
+//        it.
 #pragma once
 
 #include <optional>

@@ -1,9 +1,10 @@
 // BoundQuery is a query whose names and types are settled, but not its operators. Its reader can thus push
 // conditions and an order into it, and compare what that would cost.
 //   BQ1. It refers to nothing in the parse tree. Whatever it locks or needs rights for was noted while
-//   binding. BQ2. It may be planned several times. Those plans share their slots, so only one may be under
-//   way at once. BQ3. Nothing is pushed into a query that is volatile or locks rows, and no condition that
-//   can fail: it
+//        binding.
+//   BQ2. It may be planned several times. Those plans share their slots, so only one may be under way at
+//        once.
+//   BQ3. Nothing is pushed into a query that is volatile or locks rows, and no condition that can fail: it
 //        would be tried on rows that the query leaves out, perhaps for that very reason.
 #pragma once
 

@@ -1,8 +1,8 @@
 // Estimator tells the planner of one statement how many rows to expect.
 //   ES1. Without a RunContext it guesses, and notes that it did. The plan then gets variants
-//   (plan_variants.h). ES2. With one it measures, and whatever may differ in another run becomes an
-//   assumption of the plan. ES3. Each such run repeats the measurements, so nobody asks unless there is a
-//   choice to make.
+//        (plan_variants.h).
+//   ES2. With one it measures, and whatever may differ in another run becomes an assumption of the plan.
+//   ES3. Each such run repeats the measurements, so nobody asks unless there is a choice to make.
 #pragma once
 
 #include <functional>

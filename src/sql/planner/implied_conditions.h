@@ -1,6 +1,6 @@
 // Conditions on a bare column, which an index can serve, that follow from one that hides the column.
 //   IC1. They hold for every row for which the original does, and perhaps for more. So it must still be
-//   tested.
+//        tested.
 #pragma once
 
 #include "sql/planner/cost.h"

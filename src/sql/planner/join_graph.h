@@ -7,7 +7,7 @@
 //   JG4. What all parts of an OR over several relations say, of one of them or of their join, is tested alone
 //        too.
 //   JG5. A left join of which IS NULL keeps only the rows without a match looks no further than the first
-//   match.
+//        match.
 #pragma once
 
 #include <memory>

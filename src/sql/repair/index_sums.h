@@ -4,8 +4,7 @@
 //   IS1. All passes read one snapshot, so no commit comes between them.
 //   IS2. The table is locked for one short round at a time, so DDL waits no longer than that.
 //   IS3. The hash has 64 bits and a new seed each time. So a difference goes unnoticed once in 2^64 checks,
-//   and
-//        what is reported is certain.
+//        and what is reported is certain.
 #pragma once
 
 #include <cstdint>

@@ -5,8 +5,7 @@
 // In a database of 0.3.0 the same befalls only the indexes whose expressions may have other values in this
 // version. Last come the tables' rules that have such expressions (rule_upgrade.h).
 //   IU1. All those indexes are out of use from the start (IW1 in catalog/index_withdrawal.h). Before one
-//   comes
-//        back the records say so, which tells the next primary what is left to do.
+//        comes back the records say so, which tells the next primary what is left to do.
 //   IU2. One comes back when it has been found to agree, or has been built anew.
 //   IU3. The operator's word that the command never ran brings all back, unless one was found to disagree.
 #pragma once

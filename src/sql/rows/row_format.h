@@ -2,15 +2,14 @@
 // other columns, in the table's fields.
 //   W1. Changing a number or a time moves no other byte, so its redo is a small patch.
 //   W2. A value may end early. The fields that it lacks were added later, and have their backfill. No field
-//   ever
-//       moves or changes its form. One that is no longer wanted is retired, and new rows fill it with zeros.
+//       ever moves or changes its form. One that is no longer wanted is retired, and new rows fill it with
+//       zeros.
 //   W3. A column that outgrows its field, as from int to bigint, gets a second one at the end. Fields are
-//   read
-//       in order, so the later one counts in the rows that have it.
+//       read in order, so the later one counts in the rows that have it.
 //   W4. A row may have been forged (docs/guide/security.md). No value that is read from it points outside it,
 //       or is a number so far beyond its type that arithmetic on it would overflow. A text may be malformed.
 //   W5. A field of variable size is a part of the value (spillway/value_parts.h), with its size. Left out, it
-//   reads as empty.
+//       reads as empty.
 #pragma once
 
 #include <cstdint>

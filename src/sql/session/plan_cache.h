@@ -3,8 +3,7 @@
 //   C1. It holds plans for one version of the schema, the newest that it has been given.
 //   C2. Its size is bounded. When full it starts afresh, and the statements in use soon return.
 //   C3. Sessions that miss the same statement at once make one plan between them. After DDL all of them do,
-//   and
-//       a plan for hundreds of partitions is too large and too slow for each to make its own.
+//       and a plan for hundreds of partitions is too large and too slow for each to make its own.
 //   C4. It takes only a few plans from connections that hold much memory. The plans that it has from one, and
 //       their variants, are still charged to that connection, but do not count here.
 #pragma once

@@ -1,6 +1,7 @@
 // ExportedSnapshots knows the snapshots of pg_export_snapshot() by their names. Any thread may call it.
 //   ES1. A name is good until the transaction that exported it ends. Whoever has imported it by then keeps
-//   it. ES2. Names are random, so that one from before a failover never means a snapshot of the new primary.
+//        it.
+//   ES2. Names are random, so that one from before a failover never means a snapshot of the new primary.
 #pragma once
 
 #include <cstdint>

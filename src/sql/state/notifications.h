@@ -1,8 +1,8 @@
 // LISTEN and NOTIFY (journal/what-other-schemas-lacked.md). As in PostgreSQL, nothing of it is stored.
 //   NO1. A notification is published before its commit releases any lock, so listeners get those of one row
-//   in order. NO2. It is delivered only once that commit is durable (R5), and only between a listener's
-//   transactions. NO3. No listener holds up a sender. One that falls so far behind that it would miss any is
-//   told so.
+//        in order.
+//   NO2. It is delivered only once that commit is durable (R5), and only between a listener's transactions.
+//   NO3. No listener holds up a sender. One that falls so far behind that it would miss any is told so.
 //   NO4. One commit alone puts nobody behind. The largest does not count towards the queue's bound, and stays
 //        charged to its sender.
 #pragma once

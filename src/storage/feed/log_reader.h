@@ -3,8 +3,7 @@
 //   LR1. It yields only groups that a keeper knows to be durable (F1), and only of one timeline. That never
 //        uses a position twice (LI2), so it does not matter which keeper answers.
 //   LR2. It asks one keeper. If that has nothing for a while it asks all, and stays with the first to
-//   deliver.
-//        Now and then it goes back to the nearest.
+//        deliver. Now and then it goes back to the nearest.
 #pragma once
 
 #include <map>

@@ -4,8 +4,8 @@
 //       earlier primary began. Until it has that, the page client asks the keepers' nodes.
 //   B2. A store joins by reporting to the keepers. Nothing is written before the first one does.
 //   B3. A node that has left the log gets no more redo, and its copies are of no use. So a keeper is
-//   replaced,
-//       or a learner sent away, only once its node holds no shard, or is lost and no shard needs it.
+//       replaced, or a learner sent away, only once its node holds no shard, or is lost and no shard needs
+//       it.
 //   B4. A store that is being removed is forgotten as soon as it has been drained. So is a former keeper. The
 //       next node at that address inherits nothing. The reports of a removed directory count for nothing, so
 //       it never joins again, and a successor's place that it takes counts as silent.

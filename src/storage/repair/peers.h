@@ -3,7 +3,7 @@
 //       share the load, and a slow one gets less of it.
 //   E2. A peer that hangs costs one timeout, and is asked last for a while.
 //   E3. Whoever is going to keep the pages has each peer checked first, and so gets none of another history
-//   (PV2).
+//       (PV2).
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -2,13 +2,12 @@
 //   A chunked value lies wholly in chunks.
 //   A parted value has a body, and parts that were cut out of that (spillway/value_parts.h). Each part may be
 //   compressed. Each piece lies in the row if there is room, and otherwise in chunks of its own. The row
-//   holds a header, one for each part, and then the pieces that it has room for, the body first. LV1. A
-//   part's chunks are named by its number, so no change to one piece moves the chunks of another. LV2. The
-//   row changes whenever one of its chunks does. LV3. A stored value may have been forged. None leads outside
-//   its bytes, or to a value beyond the limit.
+//   holds a header, one for each part, and then the pieces that it has room for, the body first.
+//   LV1. A part's chunks are named by its number, so no change to one piece moves the chunks of another.
+//   LV2. The row changes whenever one of its chunks does.
+//   LV3. A stored value may have been forged. None leads outside its bytes, or to a value beyond the limit.
 //   LV4. The row of a parted value ends with a checksum for each piece in chunks, which only a repair
-//   compares.
-//        A piece has none if 0.3.0 or earlier wrote it, or if the key and the headers fill the row.
+//        compares. A piece has none if 0.3.0 or earlier wrote it, or if the key and the headers fill the row.
 //   LV5. The chunks of a piece that has a checksum say so in their tag. So a row without one shows that it
 //        has missed the change which wrote them.
 #pragma once

@@ -2,9 +2,8 @@
 // or in the layers of a write set that has spilled. Thus locks take no more memory than writes do, and no
 // number of them locks a row that the transaction has not touched.
 //   RL1. A transaction's first few locks stay in the table. Each later one has an entry in the write set,
-//   with
-//        no savepoint between the two: the write itself, or else a note of the lock. So rolling back undoes
-//        both or neither.
+//        with no savepoint between the two: the write itself, or else a note of the lock. So rolling back
+//        undoes both or neither.
 //   RL2. A spill lists its layers with their trees before it releases those locks in the table. So whoever
 //        gets one of them there finds the version of the list changed, and looks again.
 //   RL3. Nobody waits for a spilled lock while holding that row in the table. Its owner could come back to

@@ -3,8 +3,8 @@
 // it.
 //   LS1. It goes by how large the last ones have become. Turns are given in order.
 //   LS2. Waiting pays only while those who have a turn are hard at work. So nobody waits long for clients
-//   that are
-//        slow or idle, nobody waits for more than some seconds, and nobody waits while its locks are wanted.
+//        that are slow or idle, nobody waits for more than some seconds, and nobody waits while its locks are
+//        wanted.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -10,12 +10,11 @@
 //       So thousands of them hold up neither the workers nor the small searches. By then a later request may
 //       have closed hundreds of cycles. It alone should fail, so a search for one passes over later members.
 //   W5. A short transaction is refused rather than left to queue behind a throttled log (B1). The log slows
-//   each
-//       group by a second or two at most. But a payment may wait for a row whose holder has fifty groups to
-//       write, or behind twenty other payments that are each slowed while they hold it.
+//       each group by a second or two at most. But a payment may wait for a row whose holder has fifty groups
+//       to write, or behind twenty other payments that are each slowed while they hold it.
 //   W6. A reader is never refused (B2). If it queues that long for a tree, then the holder is refused
-//   instead,
-//       should it go on to write in bulk while the log still throttles. Example: TRUNCATE and a reload.
+//       instead, should it go on to write in bulk while the log still throttles. Example: TRUNCATE and a
+//       reload.
 //   W7. No wait outlasts the patience with an outage of storage. The holder may be idle, and never meet it.
 //   W8. The order of a queue alone fails nobody. If each cycle needs it, then the searcher and the holders in
 //       its way, directly or not, pass those who are ahead of them. Every such cycle then breaks at its first

@@ -7,10 +7,9 @@
 //   Q3. A sleeper is told to get ready when it is among the first ready_sleepers or so. However long
 //       the queue, only those need their pages in the cache, and none fetches them under the lock.
 //   Q4. A commit keeps its locks while it waits for the others of its batch (txn/writes/commit_batch.h).
-//   Whoever
-//       wants one of them cuts that wait short, and takes the row over without queueing for it.
+//       Whoever wants one of them cuts that wait short, and takes the row over without queueing for it.
 //   Q5. A holder that is only passing turns nobody away. Whoever will not queue looks again until it has
-//   decided.
+//       decided.
 #pragma once
 
 #include <array>

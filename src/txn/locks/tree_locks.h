@@ -20,9 +20,8 @@
 //   TL8. Of two holders whose strong requests would wait for each other's holds, the second fails at once.
 //        Neither queues behind the other (TL2), so thousands of them would each keep looking at all holders.
 //   TL9. Queries of 70 ms are too short for a ban (TL4), yet would spoil one closure after another. So
-//   whoever
-//        has held the tree for longer than a first closure may not come back for the next attempt, if that
-//        begins within 100 ms.
+//        whoever has held the tree for longer than a first closure may not come back for the next attempt, if
+//        that begins within 100 ms.
 //   TL10. A lock remembers the last commit that has held it in each strong mode, for whoever it has kept out.
 //   TL11. Holders of `no_writers` share the tree. But they could overlap for ever, so one who finds a writer
 //         waiting queues behind the present holders.

@@ -2,8 +2,7 @@
 // base, and of each overlay, is copied into a private tree, the patch. A scan reads that in place of the gap.
 //   GP1. The damaged tree is not changed. So statements go on failing in its gaps, and work everywhere else.
 //   GP2. If a key in a gap changes after all, the feed fails. That takes a sound copy of the quarantined
-//   page, as
-//        on a memory node that was away when the gap was found.
+//        page, as on a memory node that was away when the gap was found.
 //   GP3. A long row is left out if one of its chunks is missing or doubtful, or if the row is doubtful and
 //        cannot vouch for its chunks. It might be a mix of two versions.
 #pragma once

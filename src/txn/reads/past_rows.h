@@ -5,12 +5,10 @@
 //   PR1. It is only a cache. Its first few megabytes are in memory and the rest in a file. When there is no
 //        room in either, it stays as it is.
 //   PR2. Whoever looks keys up in ascending order comes to each leaf once, for many keys in a row. So for
-//   such a
-//        user the walks on one leaf count together, and what it has passed is forgotten.
+//        such a user the walks on one leaf count together, and what it has passed is forgotten.
 //   PR3. A leaf with a short history is remembered too, if that is on disk and is walked again and again.
-//   Such
-//        leaves have a small cache of their own, which begins again when it is full. They would crowd out the
-//        dear ones, and to read them from the file would save little.
+//        Such leaves have a small cache of their own, which begins again when it is full. They would crowd
+//        out the dear ones, and to read them from the file would save little.
 #pragma once
 
 #include <map>

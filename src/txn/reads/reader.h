@@ -2,11 +2,11 @@
 //   D1. A snapshot is the durable end of the log, so that reading never waits for the log, unless
 //       the session already depends on something later. Then it is the very end.
 //   D2. Every live view is covered by the session's SnapshotSlot, or by that of the snapshot that it has
-//   imported.
+//       imported.
 //   D3. Each read of a serializable transaction is in its ReadSet, or is kept true by a lock. If a savepoint
-//   could release that lock, it is in the LockedReads.
+//       could release that lock, it is in the LockedReads.
 //   D4. History is given up slot by slot. So a view that is much younger than the one before has a slot of
-//   its own too.
+//       its own too.
 #pragma once
 
 #include <memory>

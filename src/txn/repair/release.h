@@ -3,8 +3,7 @@
 //   RL1. A page of a tree is never put back in use. Its quarantine ends when it is freed.
 //   RL2. The allocator's pages follow from the others, and are rebuilt without any loss.
 //   RL3. Nothing repeats what a leaf of the list of trees or of the first tree says. So such a leaf is taken
-//   as
-//        it is only on the operator's word, and no word makes two trees share a root.
+//        as it is only on the operator's word, and no word makes two trees share a root.
 #pragma once
 
 #include "txn/engine/engine.h"

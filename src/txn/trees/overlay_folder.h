@@ -8,9 +8,8 @@
 //        back. So a move notes its key, and the fold's group takes its place in the log only if none of
 //        its keys was noted. A move that notes its key too late for that has not let its payment commit yet.
 //   OF5. An overlay's leaves are never merged. Example: a transaction locks all of its million rows, in
-//   order.
-//        Merged, the leaves would have one history of a million moves, and a build or a snapshot would walk
-//        all of that whenever it came for a few rows as they were.
+//        order. Merged, the leaves would have one history of a million moves, and a build or a snapshot would
+//        walk all of that whenever it came for a few rows as they were.
 //   OF6. A damaged page may stop a fold for ever. The tree can still be dropped or truncated: that commit
 //        withdraws the fold, and takes the overlay out of the catalog together with the base.
 //   OF7. A row's entry is copied to the base only while the overlay has it, and nothing else edits it there

@@ -1,8 +1,7 @@
 // A worker places its short commits in the log together: one reservation, one append and one wake for all,
 // and one latch on each leaf that they share. journal/commits-in-batches.md has the reasons and the figures.
 //   CB1. A commit holds its rows while it waits for the others. So a batch gathers only from transactions
-//   that
-//        run back to back (TB6 in io/tasks/turn_batch.h), and ends as soon as somebody wants a row (Q4).
+//        that run back to back (TB6 in io/tasks/turn_batch.h), and ends as soon as somebody wants a row (Q4).
 //   CB2. The batch releases the rows of all that it has placed, before any of their tasks runs again.
 //   CB3. It changes nothing for a commit that would have to wait. That one's own task then places it.
 #pragma once

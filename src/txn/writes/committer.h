@@ -3,8 +3,7 @@
 //   K2. Writes that do not fit into the group are staged first, and the group changes the catalog
 //       instead: the staged tree becomes the base if that is empty, and otherwise an overlay.
 //   K3. A commit that has begun is finished, so its waits for pages, frames and the log have no deadline.
-//   Each of
-//       those fails by itself within seconds if storage is away or full.
+//       Each of those fails by itself within seconds if storage is away or full.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -9,13 +9,12 @@
 //       A split fetches the whole page, and the row that is locked last is often the hottest.
 //   U5. A call passes the Gate before it writes or keeps a lock, so one that fails there leaves nothing (X3).
 //   U6. An insert does not wait for a row that is there and merely locked. Nobody has begun to erase it, so
-//   the
-//       key was taken when it looked, whatever the holder does later.
+//       the key was taken when it looked, whatever the holder does later.
 //   U7. A write follows the row's last one in the log, and so is durable only if that is. An erasure that
 //       finds no row writes nothing, and must depend on what it has read instead.
 //   U8. get_same_for_update() needs no snapshot to know its row again. The first read (U1) saw one version of
-//   a
-//       leaf, so any erasure that it missed is later than that version, and was not durable before the read.
+//       a leaf, so any erasure that it missed is later than that version, and was not durable before the
+//       read.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -2,11 +2,9 @@
 // net effect in the order of the keys. It is cut into partitions by key, which different tasks sort and
 // write.
 //   EB1. Of all that it is told about one row's entry, the one with the latest step counts. So a scan that
-//   saw
-//        a row in any of its versions, together with the changes between those, leaves only the last.
+//        saw a row in any of its versions, together with the changes between those, leaves only the last.
 //   EB2. A batch leads from one committed state of the table to another. So if two rows then have the same
-//   key
-//        in a unique target, they really have.
+//        key in a unique target, they really have.
 #pragma once
 
 #include <deque>

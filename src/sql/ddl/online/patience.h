@@ -3,8 +3,7 @@
 //   PT1. If the changes come about as fast as they can be written, the rounds never get short. So that the
 //        statement ends all the same, each setback makes it a little more lenient, for good.
 //   PT2. Under a tiny cache a round of a few rows is slow too, since each is a miss. If several rounds have
-//   not
-//        got shorter, more will not help, and it settles for the best of them. That lasts only while they
+//        not got shorter, more will not help, and it settles for the best of them. That lasts only while they
 //        stay slow, so a memory node that froze for a moment does not lengthen the wait at the end.
 #pragma once
 

@@ -11,14 +11,12 @@
 //   WT6. The log holds the changes of all tables. Ground that is lost mostly by reading those of the others
 //        makes nobody pause, since that would not win it back.
 //   WT7. Bulk writers are held for much less, but not for that log alone. A lap is long for them by the time
-//   that
-//        it takes besides, and a setback counts unless next to nothing of it was the table's.
+//        that it takes besides, and a setback counts unless next to nothing of it was the table's.
 //   WT8. A feed that lags comes to bulk work long after that has ended. So it stays in sight until the laps
 //        that take it in are over. Because of WT5, that ends half a minute after its last commit, its fold,
 //        or the last step that was mostly of it.
 //   WT9. Before anybody is made to pause, the build stops giving way for the CPU. Otherwise thirty reports
-//   would
-//        leave it a thirtieth of a worker, and would also take all that the paused payments leave.
+//        would leave it a thirtieth of a worker, and would also take all that the paused payments leave.
 #pragma once
 
 #include <atomic>

@@ -1,8 +1,7 @@
 // The entries of a WITH clause, and the query or statement that they belong to.
 //   W1. An entry runs at most once for each start of that query, and all its readers share its rows.
 //   W2. Those that write run to their end, in the order in which they stand, and as a rule before the query.
-//   The
-//       others run only as far as they are read, so a LIMIT ends an endless recursion.
+//       The others run only as far as they are read, so a LIMIT ends an endless recursion.
 //   W3. All read through the statement's one view, so none sees what another has written.
 #pragma once
 

@@ -51,8 +51,7 @@ class Groups {
 // SharedGroups is where the helpers of a parallel scan empty their own small tables. It is partitioned by
 // hash.
 //   SG1. Each group is in one partition. So memory and temporary files do not grow with the number of
-//   helpers,
-//        and nothing is left to merge at the end.
+//        helpers, and nothing is left to merge at the end.
 class SharedGroups {
  public:
   SharedGroups(const Aggregation& plan, Execution& execution, size_t memory_limit_bytes, size_t helpers);

@@ -1,7 +1,6 @@
 // HashJoin serves FULL JOIN, and the joins of many rows that a HashLookup cannot do.
 //   HJ1. It hashes the right side. If that does not fit into memory, it writes both sides to a temporary
-//   file,
-//        partitioned by the hashes of their keys, and joins each pair of partitions in the same way.
+//        file, partitioned by the hashes of their keys, and joins each pair of partitions in the same way.
 //   HJ2. So its rows come in no order.
 //   HJ3. If the right rows of one key do not fit, it hashes a piece of them at a time, and reads the left
 //        partition once for each piece.

@@ -3,8 +3,7 @@
 // the rows that pass come out here.
 //   LR1. The rows come in the order of their keys, as they would without helpers.
 //   LR2. A part in which the filter fails, or a page is damaged, is left to the Scan. So the error comes
-//   after
-//        the rows before it, and not at all if a LIMIT ends the query first.
+//        after the rows before it, and not at all if a LIMIT ends the query first.
 //   LR3. A round is at most twice as long as the last, so a query that stops early has wasted little.
 #pragma once
 

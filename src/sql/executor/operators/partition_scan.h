@@ -1,8 +1,7 @@
 // PartitionScan reads a partitioned table, through a scan of each partition that may hold a wanted row.
 //   PS1. Those are chosen each time it starts, so parameters, now() and the outer row of a join all prune.
 //   PS2. A partition is opened only when its first row is needed. If the partitions lie in the wanted order,
-//   a
-//        LIMIT thus leaves the later ones unread.
+//        a LIMIT thus leaves the later ones unread.
 #pragma once
 
 #include <optional>

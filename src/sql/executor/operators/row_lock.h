@@ -14,8 +14,7 @@
 //        was locked meanwhile. A worker of a queue that had fallen behind would never catch up otherwise: the
 //        others delete rows faster than it can find them gone.
 //   LR6. A batch reads its next hundred rows before it locks the first. After a wait in the queue of a hot
-//   row, each
-//        read would have to undo the changes of all who were ahead, under that very lock.
+//        row, each read would have to undo the changes of all who were ahead, under that very lock.
 //   LR7. Whoever may remove a key leaves a hold (RS2 in row_shares.h). So FOR KEY SHARE needs no lock of the
 //        engine, and passes a change of other columns. A table that has had no sharer, and that no foreign
 //        key refers to, is spared the holds: its removers only mark their locks, and a sharer waits for

@@ -3,10 +3,9 @@
 // follow wait here while the statement goes on. Their leaves are then found and fetched together.
 // So are those of a long statement, whose misses of the processor's cache overlap in the same way.
 //   N1. Waiting entries are written in the order of their keys. So statements that add the same keys in
-//   different
-//       orders do not deadlock, as long as each fits into the queue. Entries with one key keep their order,
-//       and of those that collide, the first to have come is reported. So the error is the same as without
-//       the queue.
+//       different orders do not deadlock, as long as each fits into the queue. Entries with one key keep
+//       their order, and of those that collide, the first to have come is reported. So the error is the same
+//       as without the queue.
 //   N2. The statement must flush() before it ends, and before it reads the latest state of a tree in
 //       which an entry may be waiting. Its view shows none of them anyway.
 #pragma once

@@ -1,8 +1,7 @@
 // MERGE.
 //   MG1. A row of the target is locked only once an action would change it. If another transaction has
-//   changed it
-//        by then, the action is chosen again. If it is gone, or no longer joins, the source's row is not
-//        matched.
+//        changed it by then, the action is chosen again. If it is gone, or no longer joins, the source's row
+//        is not matched.
 //   MG2. A second change of one row is a 21000, since which of them won would depend on the plan.
 #pragma once
 

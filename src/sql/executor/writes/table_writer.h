@@ -3,14 +3,12 @@
 //   W2. Each index changes together with the row, once the statement's EntryQueue is flushed.
 //   W3. Each change that may break a foreign key is noted for the end of the statement.
 //   W4. No row is stored outside its partition's bounds. The writer of a partitioned table passes each row on
-//   to
-//       that of its partition, and moves a row whose key has changed.
+//       to that of its partition, and moves a row whose key has changed.
 //   W5. Each change is queued for its AFTER triggers. The caller asks the BEFORE triggers, by admits().
 //   W6. Each change of a published table is captured for the change feed, so its rows must be whole.
 //   W7. A key with 122 bits that have just been drawn is taken to be new, without a lookup. A short statement
-//   still
-//       looks, unless another index is written unread anyway: its commit is quickest with all its leaves at
-//       hand.
+//       still looks, unless another index is written unread anyway: its commit is quickest with all its
+//       leaves at hand.
 // After a call fails the transaction holds part of the change, and must be rolled back.
 #pragma once
 

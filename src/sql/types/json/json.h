@@ -1,7 +1,6 @@
 // Json reads a value of type json or jsonb. Both are held as text (journal/types-for-schemas.md).
 //   J1. A json is what its author wrote. A jsonb is in PostgreSQL's canonical form: one space after each
-//   comma
-//       and colon, numbers as numeric prints them, and each key once, the shorter ones first.
+//       comma and colon, numbers as numeric prints them, and each key once, the shorter ones first.
 //   J2. Every part of a value is a piece of its text, and is itself a valid value of the same type.
 //   J3. The text of a forged row may be malformed. Then any answer will do, but it stays within the text.
 #pragma once
