@@ -7,6 +7,7 @@ project(Spillway VERSION 0.5.0 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/profile.cmake)
+include(cmake/units.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 

@@ -1,18 +1,15 @@
 # The front door. CMake and Ninja do the building; this file says what to build and check.
 JOBS ?= $(shell nproc)
 PYTHON := /usr/bin/python3
-# A test that hangs is ended and named. The longest takes 20 minutes under a sanitizer.
-TEST_SECONDS ?= 2400
 # How many tests that start clusters run at a time. tools/run-tests also looks at the memory and the disk.
 WORKERS ?= $(shell echo $$(( ($(JOBS) + 5) / 6 )))
 RESULTS = $(CURDIR)/build/test-results/$@.xml
-CTEST = ctest -j$(JOBS) --output-on-failure --no-tests=error --timeout $(TEST_SECONDS) --output-junit '$(RESULTS)'
 PYTEST = $(PYTHON) -m pytest test -q -n $(WORKERS) --junit-xml '$(RESULTS)'
 
 .NOTPARALLEL:
 .PHONY: all bench chaos demo demo-zones lists profile package packages all-packages simulate fuzz clean
-.PHONY: test check lint quick-lint tidy programs address-programs thread-programs
-.PHONY: unit-test address-test thread-test cluster-test differential-test timing-test unit-check cluster-check
+.PHONY: test check sanitize lint quick-lint tidy programs address-programs thread-programs
+.PHONY: unit-test simulation-test address-test thread-test cluster-test differential-test timing-test cluster-check
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -71,8 +68,8 @@ build/build.ninja: | packages
 build-%/build.ninja: | all-packages
 	cmake -S . -B build-$* -G Ninja -DSPILLWAY_SANITIZER=$*
 
-# These two run the targets below as stages, some side by side: see CONTRIBUTING.md.
-test check: all-packages
+# These run the C++ tests, and the targets below as further stages, side by side: see CONTRIBUTING.md.
+test check sanitize unit-test simulation-test address-test thread-test: all-packages
 	@tools/run-tests $@ --cores $(JOBS)
 
 programs: build/build.ninja | all-packages
@@ -80,15 +77,6 @@ programs: build/build.ninja | all-packages
 
 address-programs thread-programs: %-programs: build-%/build.ninja
 	ninja -C build-$* -j$(JOBS)
-
-unit-test: programs
-	$(CTEST) --test-dir build
-
-unit-check: programs
-	$(CTEST) --test-dir build --label-exclude slow
-
-address-test thread-test: %-test: %-programs
-	$(CTEST) --test-dir build-$*
 
 cluster-test: programs
 	$(PYTEST) -m 'not timing'

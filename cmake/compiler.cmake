@@ -3,7 +3,7 @@
 # the program, by a factor that was not measured. Turn it on to test, as `make test` does
 # (journal/build-time.md).
 set(SPILLWAY_SANITIZER "" CACHE STRING "Empty, address (with undefined), thread, or fuzzer (with address)")
-option(SPILLWAY_COMPILE_BY_FOLDER "Compile each folder of a layer as one unit" ON)
+option(SPILLWAY_COMPILE_BY_FOLDER "Compile several files of a folder as one unit" ON)
 option(SPILLWAY_WHOLE_PROGRAM "Optimise the program as a whole when it is linked. Without that it builds sooner" ON)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")

@@ -24,12 +24,10 @@ function(spillway_library name)
   spillway_add_sources(spillway_${name}_testing "${fixtures}"
                        "spillway_${name};${ARG_TEST_LINKS};GTest::gmock")
   if(tests)
-    add_executable(${name}_test ${tests})
-    target_link_libraries(${name}_test PRIVATE spillway_${name}_testing GTest::gmock_main)
     # About three files to a shard, so that no shard outlasts the others by much under a sanitizer.
     list(LENGTH tests files)
     math(EXPR shards "4 + ${files} / 3")
-    spillway_add_sharded_test(${name}_test ${shards})
+    spillway_test(${name}_test "${tests}" ${shards} spillway_${name}_testing)
   endif()
 endfunction()
 
@@ -46,19 +44,12 @@ function(spillway_add_sources target sources links)
   target_link_libraries(${target} ${scope} ${links})
 endfunction()
 
-# Compiles the files of each folder as one unit, since most of the time goes into the headers that they share
-# (journal/build-time.md). So two files of a folder cannot use the same name for something private.
-function(spillway_compile_by_folder target sources)
-  set_target_properties(${target} PROPERTIES UNITY_BUILD ${SPILLWAY_COMPILE_BY_FOLDER} UNITY_BUILD_MODE GROUP)
-  foreach(source IN LISTS sources)
-    cmake_path(GET source PARENT_PATH folder)
-    string(MAKE_C_IDENTIFIER "${target}/${folder}" group)
-    set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${group})
-  endforeach()
-endfunction()
-
-# Registers a GoogleTest binary with CTest in several shards, so that its cases run side by side.
-function(spillway_add_sharded_test target shards)
+# spillway_test(<target> <files> <shards> <library>...) makes a program of GoogleTest cases, and registers it with CTest
+# in several shards, so that its cases run side by side.
+function(spillway_test target files shards)
+  add_executable(${target})
+  spillway_compile_tests(${target} "${files}")
+  target_link_libraries(${target} PRIVATE ${ARGN} unit_test_main)
   math(EXPR last "${shards} - 1")
   foreach(shard RANGE ${last})
     add_test(NAME ${target}.${shard} COMMAND ${target} --gtest_brief=1)

@@ -1,3 +1,6 @@
+add_library(unit_test_main OBJECT unit_test_main.cc)
+target_link_libraries(unit_test_main PUBLIC GTest::gmock)
+
 add_subdirectory(simulation)
 add_subdirectory(fuzz)
 

@@ -270,7 +270,7 @@ TEST_P(RandomFaults, EveryReadSeesTheLatestChangeAndNoneWaitsLong) {
       });
 }
 
-INSTANTIATE_TEST_SUITE_P(, RandomFaults, testing::Range<uint64_t>(0, 140));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::Range<uint64_t>(0, 140));
 
 TEST(Outage, ManyMoreMissesThanThereAreReadersAllHearOfItWithinSeconds) {
   constexpr size_t misses = 1000;

@@ -19,7 +19,7 @@ class PortBlock:
     """Consecutive free ports that no other test will pick, even one in another process."""
 
     SIZE = 500
-    STARTS = range(10_000, 32_000, SIZE)
+    STARTS = range(10_000, 65_500, SIZE)
 
     def __init__(self):
         # An outgoing connection may take a port at any moment, so those that it can get are the last resort.

@@ -154,7 +154,7 @@ TEST_P(MoveUnderLoad, ANodeLeavesAndReturnsAndStorageIsNeverAsked) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(, MoveUnderLoad, testing::Range<uint64_t>(0, 10));
+INSTANTIATE_TEST_SUITE_P(Seeds, MoveUnderLoad, testing::Range<uint64_t>(0, 10));
 
 TEST(Refill, ThePagesThatAreMissedMostGoFirst) {
   SimulatedPool::run({.pages = 2000, .refill_pages_per_second = 200}, [](SimulatedPool& rig) {
@@ -279,7 +279,7 @@ TEST_P(FaultInMidTransfer, CostsTimeAndNothingElse) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(, FaultInMidTransfer, testing::Range<uint64_t>(0, 20));
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultInMidTransfer, testing::Range<uint64_t>(0, 20));
 
 void free_most_pages(SimulatedPool& rig) {
   for (uint64_t id = 100; id < 400; ++id) ASSERT_OK(rig.pages().free(PageId{id}));

@@ -1,16 +1,22 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+file(GLOB sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "(_test|^main)\\.cc$")
 add_library(simulated_cluster STATIC ${sources})
+spillway_compile_by_folder(simulated_cluster "${sources}")
+target_include_directories(simulated_cluster PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulated_cluster PUBLIC spillway_cli spillway_memory_testing spillway_pgwire_testing)
 add_executable(cluster_simulation main.cc)
 target_link_libraries(cluster_simulation PRIVATE simulated_cluster)
 
-# Each build takes seeds of its own, in batches that CTest runs side by side. `make simulate` runs far more.
+# Each build takes seeds of its own, in batches that run side by side. `make simulate` runs far more.
+# `make check` leaves out the batches that are labelled slow, and so does `make test` under AddressSanitizer.
+# The simulation has one thread, so only `make sanitize` runs it under ThreadSanitizer.
 set(last_batch 31)
+set(first_slow_batch 8)
 if(SPILLWAY_SANITIZER STREQUAL "")
   set(first_seed 1)
   set(seeds_per_batch 32)
   set(last_batch 127)
+  set(first_slow_batch 32)
 elseif(SPILLWAY_SANITIZER STREQUAL "thread")
   set(first_seed 20001)
   set(seeds_per_batch 2)
@@ -21,26 +27,19 @@ endif()
 foreach(batch RANGE ${last_batch})
   math(EXPR first "${first_seed} + ${batch} * ${seeds_per_batch}")
   add_test(NAME cluster_simulation.${batch} COMMAND cluster_simulation --first ${first} --seeds ${seeds_per_batch})
-  # CTest starts the costliest first. `make check` leaves out those that are labelled slow.
-  set_tests_properties(cluster_simulation.${batch} PROPERTIES COST 60)
-  if(batch GREATER_EQUAL 32)
-    set_tests_properties(cluster_simulation.${batch} PROPERTIES LABELS slow)
+  set_tests_properties(cluster_simulation.${batch} PROPERTIES LABELS cluster_seeds)
+  if(batch GREATER_EQUAL first_slow_batch)
+    set_property(TEST cluster_simulation.${batch} APPEND PROPERTY LABELS slow)
   endif()
 endforeach()
 if(SPILLWAY_SANITIZER STREQUAL "")
   add_test(NAME cluster_simulation.coverage COMMAND cluster_simulation --first 30001 --seeds 4096 --until-covered)
-  set_tests_properties(cluster_simulation.coverage PROPERTIES COST 300 LABELS slow)
+  # The costliest test starts first.
+  set_tests_properties(cluster_simulation.coverage PROPERTIES COST 300 LABELS "cluster_seeds;slow")
 endif()
 
 # Stories that are told by hand on the same simulated cluster.
-add_executable(simulated_cluster_test etcd_test.cc removal_test.cc sql_clients_test.cc standby_test.cc step_down_test.cc truth_test.cc)
-target_link_libraries(simulated_cluster_test PRIVATE simulated_cluster GTest::gmock_main)
-spillway_add_sharded_test(simulated_cluster_test 2)
-
-add_executable(status_test status_test.cc)
-target_link_libraries(status_test PRIVATE simulated_cluster GTest::gmock_main)
-spillway_add_sharded_test(status_test 1)
-
-add_executable(bank_model_test model.cc model_test.cc)
-target_link_libraries(bank_model_test PRIVATE spillway_base GTest::gmock_main)
-spillway_add_sharded_test(bank_model_test 1)
+spillway_test(simulated_cluster_test
+  "etcd_test.cc;removal_test.cc;sql_clients_test.cc;standby_test.cc;step_down_test.cc;truth_test.cc" 2 simulated_cluster)
+spillway_test(status_test status_test.cc 1 simulated_cluster)
+spillway_test(bank_model_test model_test.cc 1 simulated_cluster)
