@@ -124,6 +124,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 
 | Question | Answer |
 |---|---|
+| [How does a session forget what its client never heard of?](session-profile.md) | Its state is one immutable value, and it goes back to an earlier one |
 | [Why is a repeated statement cheap?](sql-execution.md) | All sessions share its plan |
 | [How does the planner know how many rows to expect?](cost-based-planner.md) | It probes the trees, and each run checks that its plan still fits |
 | [Which everyday queries still fell off a cliff?](planner-cliffs.md) | FULL JOINs, search forms, lists under a LIMIT, correlated subqueries, joins that spill, and plans that were not cached |

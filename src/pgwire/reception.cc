@@ -4,6 +4,7 @@
 
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
+#include "pgwire/queries/connection_loop.h"
 #include "pgwire/wire/failures.h"
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/revocations.h"
@@ -233,12 +234,12 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
                        : fmt::format(R"(, and role "{}" {})", user.name, user.connection_limit));
   }
   logins_.add();
-  Connection connection(link, turnstiles_[io::worker_index()], acknowledgements_[io::worker_index()], engine,
-                        std::move(settings), *key);
+  Connection connection(link, acknowledgements_[io::worker_index()], engine, std::move(settings), *key);
   sessions_.route_cancels(*key, connection);
   // Hanging up does not stop what has been received already.
-  const sql::Revocations::Watch terminate(engine.revocations(), user.name, [&] { connection.terminate(); });
-  connection.serve(stacks_[io::worker_index()]);
+  const sql::Revocations::Watch terminate(engine.revocations(), user.name,
+                                          [&] { connection.session().terminate(); });
+  ConnectionLoop(link, turnstiles_[io::worker_index()], connection).run(stacks_[io::worker_index()]);
   sessions_.leave(*key, user);
   return nullptr;
 }

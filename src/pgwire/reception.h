@@ -16,12 +16,14 @@
 #include "base/metrics.h"
 #include "io/lobby.h"
 #include "io/log_throttle.h"
+#include "io/tasks/stack_pool.h"
 #include "pgwire/login/authenticator.h"
 #include "pgwire/login/login_pacer.h"
 #include "pgwire/login/startup.h"
 #include "pgwire/queries/acknowledgement_queue.h"
 #include "pgwire/queries/turnstile.h"
 #include "pgwire/sessions.h"
+#include "pgwire/wire/link.h"
 
 namespace spillway::pgwire {
 

@@ -44,7 +44,7 @@ void Sessions::cancel(CancelKey key) {
   const std::scoped_lock lock(mutex_);
   const auto found = entries_.find(key.backend_id);
   if (found == entries_.end() || found->second.secret != key.secret) return;
-  if (found->second.connection != nullptr) found->second.connection->cancel_statement();
+  if (found->second.connection != nullptr) found->second.connection->session().cancel();
 }
 
 size_t Sessions::size() const {

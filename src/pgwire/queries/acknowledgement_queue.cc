@@ -1,5 +1,6 @@
 #include "pgwire/queries/acknowledgement_queue.h"
 
+#include "base/check.h"
 #include "io/tasks/task.h"
 #include "pgwire/queries/responder.h"
 

@@ -317,6 +317,21 @@ TEST(Confirmation, AStatementWhoseReplyWasDroppedMayBeRunOrPreparedAgain) {
   });
 }
 
+TEST(Confirmation, AStatementThatARefusalBringsBackRunsAsItWasPrepared) {
+  with_table([](TestServer& server, TestClient& client) {
+    const auto answer = [&](const std::string& messages) {
+      client.send(messages + frame('S'));
+      return client.replies();
+    };
+    answer(parse_message("sum", "SELECT id + $1 FROM t") + parse_message("all", "TABLE t"));
+    EXPECT_EQ(refused(server, client, query_message("DEALLOCATE ALL")), "E(ERROR 53000) Z(I)");
+    client.query("ALTER TABLE t ADD m int");
+    EXPECT_EQ(answer(parse_message("sum", "SELECT 1")), "E(ERROR 42P05) Z(I)");
+    EXPECT_EQ(answer(bind_message("", "sum", {"4"}) + execute_message()), "2 D(5) C(SELECT 1) Z(I)");
+    EXPECT_EQ(answer(bind_message("", "all") + execute_message()), "E(ERROR 0A000) Z(I)");
+  });
+}
+
 TEST(Confirmation, ACloseIsNotRefused) {
   const std::string close = frame('C', std::string("Pp") + '\0');
   for (const auto& [messages, replies] : std::initializer_list<std::pair<std::string, std::string_view>>{

@@ -1,16 +1,15 @@
-// Connection serves a client that has logged in, until it leaves or its task is cancelled.
+// Connection is one client's session as the protocol knows it. It serves the messages that its Transport has
+// received, one request at a time: a simple query, or all that comes up to a Sync. Its caller decides when
+// to receive more, and on which stack a request runs.
 #pragma once
 
 #include "base/units.h"
-#include "io/tasks/priority.h"
-#include "io/tasks/stack_pool.h"
 #include "pgwire/queries/acknowledgement_queue.h"
 #include "pgwire/queries/extended_query.h"
 #include "pgwire/queries/pipeline_prefetcher.h"
 #include "pgwire/queries/prepared.h"
 #include "pgwire/queries/responder.h"
-#include "pgwire/queries/turnstile.h"
-#include "pgwire/wire/link.h"
+#include "pgwire/wire/transport.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
 
@@ -18,56 +17,62 @@ namespace spillway::pgwire {
 
 class Connection {
  public:
-  Connection(Link& link, Turnstile& turnstile, AcknowledgementQueue& acknowledgements, sql::Engine& engine,
+  // Destroying it rolls back what is open.
+  Connection(Transport& transport, AcknowledgementQueue& acknowledgements, sql::Engine& engine,
              sql::Settings settings, CancelKey key);
-  ~Connection();  // Rolls back what is open.
 
-  void serve(io::StackPool& stacks);
+  sql::Session& session() { return session_; }
+  const sql::Settings& settings() const { return settings_; }
 
-  // From any thread.
-  void cancel_statement() { session_.cancel(); }
-  void terminate() { session_.terminate(); }
+  // Ends the login.
+  void greet();
+  // Call it whenever the transport has received something.
+  void note_arrival();
+  // Serves the next request as far as it has arrived. False once there is nothing more to do for now.
+  bool serve_request();
+
+  // How long the client may be silent from now on. Zero is for ever.
+  std::chrono::milliseconds patience() const;
+  // It has been silent for so long.
+  void note_silence();
+  void send_notifications() { responder_.send_notifications(); }
+  // While this is true, nothing but the next method may change the connection (AQ3).
+  bool is_acknowledging() const { return acknowledgement_.is_handed_over(); }
+  void finish_acknowledging();
+
+  void end(sql::Failure reason) { responder_.end(std::move(reason)); }
+  bool has_ended() const { return has_left_ || responder_.has_ended(); }
+  // Once it has ended: tells the client why, unless that has left.
+  void say_farewell();
+
+  void preload() const;
+  void release_buffers();
 
  private:
   static constexpr size_t idle_query_capacity = 4 * KiB;
 
-  void work_on_own_stack(absl::FunctionRef<void()> work);
-  void reserve_headroom();
-  void serve_arrivals();
-  void become_idle();
-  void release_buffers();
-  Status receive();
-  void await_turn();
-  io::Deadline next_look_for_notifications(io::Deadline end_of_patience);
-  bool has_given_up();
-  void note_arrival(const Status& received);
-  void preload() const;
   bool run_pipeline();
-  void handle(const Message& message);
+  // True if the message has ended a request.
+  bool handle(const Message& message);
   void skip_to_sync(sql::Failure failed);
   sql::Failure step_of_extended_query(const Message& message);
   void simple_query(Bytes body);
-  void finish_round_trip(sql::Failure failed);
+  void finish_request(sql::Failure failed);
   bool hand_over_acknowledgement();
-  Link& link_;
-  Turnstile& turnstile_;
-  std::optional<Turnstile::Pass> pass_;
-  std::optional<io::UnitOfWork> work_;  // All that has arrived in one piece.
+
+  Transport& transport_;
   const CancelKey key_;
   sql::Settings settings_;
-  Prepared prepared_;
   AcknowledgementQueue& acknowledgements_;
   AcknowledgementQueue::Entry acknowledgement_{responder_};  // It is preloaded together with what follows it.
   Responder responder_;
   sql::Session session_;
+  Prepared prepared_;  // They belong to the session, and must go first.
   ExtendedQuery extended_;
   PipelinePrefetcher prefetcher_;
-  std::optional<io::Deadline> listens_until_;
   bool skipping_to_sync_ = false;
   bool has_left_ = false;
   std::string query_text_;
-  MemoryReservation own_stack_;
-  MemoryReservation headroom_;  // What it has been promised, and has yet to use.
 };
 
 }  // namespace spillway::pgwire

@@ -49,7 +49,7 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   if (!has_memory_to_decode(body)) return std::make_unique<sql::SqlError>(sql::out_of_memory_error());
   ParseRequest request;
   if (!request.decode(body)) return malformed("Parse");
-  if (!request.statement.empty() && prepared_.is_taken(request.statement)) {
+  if (prepared_.definition(request.statement) != nullptr) {
     return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
                    request.statement);
   }
@@ -78,8 +78,8 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
   if (!has_memory_to_decode(body)) return std::make_unique<sql::SqlError>(sql::out_of_memory_error());
   BindRequest request;
   if (!request.decode(body)) return malformed("Bind");
-  const auto* statement = prepared_.statement(request.statement);
-  if (statement == nullptr) return no_such_statement(request.statement);
+  const std::shared_ptr<sql::Statement>* statement = nullptr;
+  if (sql::Failure failed = find_statement(request.statement, statement)) return failed;
   if (sql::Failure failed = check_bindable(request, **statement)) return failed;
   std::vector<std::string> converted;
   if (const sql::Encoding* encoding = responder_.client_encoding()) [[unlikely]] {
@@ -99,6 +99,19 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
   std::swap(portal.result_formats, request.result_formats);
   portal.bound = true;
   responder_.reply(dependency_of_planning(**statement)).empty_reply(EmptyReply::bind_complete);
+  return nullptr;
+}
+
+sql::Failure ExtendedQuery::find_statement(std::string_view name,
+                                           const std::shared_ptr<sql::Statement>*& statement) {
+  statement = prepared_.statement(name);
+  if (statement != nullptr) return nullptr;
+  const sql::StatementDefinition* const definition = prepared_.definition(name);
+  if (definition == nullptr) return no_such_statement(name);
+  std::shared_ptr<sql::Statement> fresh;
+  if (sql::Failure failed = session_.prepare(*definition, fresh)) return failed;
+  prepared_.cache(name, std::move(fresh));
+  statement = prepared_.statement(name);
   return nullptr;
 }
 
@@ -122,8 +135,8 @@ sql::Failure ExtendedQuery::describe(Bytes body) {
 }
 
 sql::Failure ExtendedQuery::describe_statement(std::string_view name) {
-  const auto* statement = prepared_.statement(name);
-  if (statement == nullptr) return no_such_statement(name);
+  const std::shared_ptr<sql::Statement>* statement = nullptr;
+  if (sql::Failure failed = find_statement(name, statement)) return failed;
   session_.depend_on(**statement);
   responder_.reply(Dependency::log).parameter_description((*statement)->plan().declared_parameter_types());
   responder_.describe_rows((*statement)->columns(), {});

@@ -48,7 +48,6 @@ bool PipelineRunner::take_step(Bytes& messages, BindRequest& bind) {
       !pipeline_.has_room_for(bind.parameters.size())) {
     return false;
   }
-  if (prepared_.has_unsent_changes()) kept_.push_back(*found);
   pipeline_.add(statement, bind.parameters);
   steps_.push_back({&statement, std::move(bind.result_formats), messages.size() - rest.size(), is_described});
   messages = rest;

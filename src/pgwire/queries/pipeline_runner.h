@@ -40,7 +40,6 @@ class PipelineRunner {
   Prepared& prepared_;
   bool has_taken_all_ = false;
   absl::InlinedVector<Step, 6> steps_;
-  std::vector<std::shared_ptr<sql::Statement>> kept_;  // Those that dropped replies could take with them.
   sql::Pipeline pipeline_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "base/preload.h"
 
 namespace spillway::pgwire {
@@ -32,72 +31,72 @@ const std::shared_ptr<sql::Statement>* Prepared::statement(std::string_view name
   return &found->second;
 }
 
-void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement) {
-  statements_.insert_or_assign(std::string(name), std::move(statement));
-  if (!name.empty()) new_statements_.emplace_back(name);
+const sql::StatementDefinition* Prepared::definition(std::string_view name) const {
+  const auto* const found = named().find(name);
+  return found == nullptr ? nullptr : found->get();
 }
 
-bool Prepared::close_statement(std::string_view name) {
-  const bool was_announced = name.empty() || std::erase(unannounced_, name) == 0;
-  // After a Close or a Parse, the client no longer means what a refusal would bring back.
-  if (!deallocated_.empty() && deallocated_.erase(name) > 0) closed_statements_.emplace_back(name);
-  if (statements_.erase(name) == 0) return false;
-  if (was_announced) closed_statements_.emplace_back(name);
+void Prepared::cache(std::string_view name, std::shared_ptr<sql::Statement> statement) {
+  statements_.insert_or_assign(std::string(name), std::move(statement));
+}
+
+void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement) {
+  if (!name.empty()) {
+    profiles_.change(
+        [&](sql::SessionProfile& next) { next.parsed.set(std::string(name), statement->definition()); });
+  }
+  cache(name, std::move(statement));
+}
+
+bool Prepared::remove(std::string_view name) {
+  const bool was_cached = statements_.erase(name) > 0;
+  if (name.empty()) return was_cached;
+  std::erase(unannounced_, name);
+  if (!named().contains(name)) return false;
+  profiles_.change([&](sql::SessionProfile& next) { next.parsed.erase(name); });
   return true;
+}
+
+void Prepared::close_statement(std::string_view name) {
+  const bool was_known = remove(name);
+  if (was_known || !name.empty()) closings_.push_back({std::string(name), was_known});
 }
 
 bool Prepared::deallocate(std::string_view name) {
-  if (!statements_.contains(name)) return false;
-  if (!is_taken(name) || std::ranges::count(new_statements_, name) > 0) return close_statement(name);
-  deallocated_.insert(statements_.extract(name));
-  return true;
+  const bool was_cached = statements_.contains(name);
+  return remove(name) || was_cached;
 }
 
 void Prepared::deallocate_all() {
-  for (const std::string& name : new_statements_) close_statement(name);
-  for (const auto& [name, statement] : statements_) {
-    if (!name.empty() && is_taken(name)) deallocated_.emplace(name, statement);
-  }
   unannounced_.clear();
   absl::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
+  if (!named().empty()) profiles_.change([](sql::SessionProfile& next) { next.parsed = {}; });
 }
 
 void Prepared::note_replies_sent() {
-  new_statements_.clear();
-  closed_statements_.clear();
-  release_if_large(closed_statements_);
-  if (!deallocated_.empty()) deallocated_ = {};
+  closings_.clear();
+  release_if_large(closings_);
 }
 
 void Prepared::release_buffers() {
   close_ended_portals();
   if (!has_used_unnamed_portal_) unnamed_portal_.reset();
-  new_statements_.shrink_to_fit();
+  closings_.shrink_to_fit();
 }
 
-void Prepared::note_replies_dropped() {
+void Prepared::note_refusal() {
   constexpr size_t most_unannounced = 100;  // As many as psycopg remembers.
   if (closed_unheard_.size() > max_names) closed_unheard_.clear();
-  for (std::string& name : closed_statements_) {
-    statements_.erase(name);
-    closed_unheard_.insert(std::move(name));
+  for (const auto& [name, was_known] : closings_) {
+    if (was_known || named().contains(name)) closed_unheard_.insert(name);
   }
-  closed_statements_.clear();
-  for (std::string& name : new_statements_) {
-    if (closed_unheard_.contains(name)) statements_.erase(name);
-    if (!is_taken(name)) continue;
-    unannounced_.push_back(std::move(name));
-    if (unannounced_.size() <= most_unannounced) continue;
-    statements_.erase(unannounced_.front());
-    unannounced_.erase(unannounced_.begin());
+  for (Closing& closing : closings_) {
+    if (closed_unheard_.contains(closing.name)) remove(closing.name);
+    if (!statements_.contains(closing.name) || std::ranges::count(unannounced_, closing.name) > 0) continue;
+    unannounced_.push_back(std::move(closing.name));
+    if (unannounced_.size() > most_unannounced) remove(std::string(unannounced_.front()));
   }
-  new_statements_.clear();
-  statements_.merge(deallocated_);
-  CHECK(deallocated_.empty());  // A Parse closes its name first.
-}
-
-bool Prepared::is_taken(std::string_view name) const {
-  return statements_.contains(name) && std::ranges::find(unannounced_, name) == unannounced_.end();
+  closings_.clear();
 }
 
 BoundPortal* Prepared::portal(std::string_view name) {
@@ -131,14 +130,6 @@ void Prepared::close_ended_portals() {
   if (portals_.empty()) return;
   absl::erase_if(portals_,
                  [](const auto& entry) { return !entry.second->bound || !entry.second->portal.is_live(); });
-}
-
-void Prepared::clear() {
-  has_used_unnamed_portal_ = false;
-  unnamed_portal_.reset();
-  portals_.clear();
-  statements_.clear();
-  deallocated_.clear();
 }
 
 }  // namespace spillway::pgwire

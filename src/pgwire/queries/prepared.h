@@ -1,6 +1,8 @@
 // Prepared holds one connection's statements and portals by name. The empty name is the unnamed one.
+// The session's profile says which named statements there are, and these are a cache of it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 #include <set>
@@ -23,28 +25,33 @@ class Prepared {
  public:
   static constexpr size_t max_names = 10'000;
 
-  bool is_full() const { return statements_.size() + portals_.size() >= max_names; }
+  explicit Prepared(sql::ProfileHistory& profiles) : profiles_(profiles) {}
+
+  bool is_full() const { return std::max(statements_.size(), named().size()) + portals_.size() >= max_names; }
   // It looks through all statements and portals.
   size_t names_with_memory_waiver() const;
 
   void preload() const;
 
-  // Null if there is none.
+  // Null if there is none, or if it must be prepared again from its definition.
   const std::shared_ptr<sql::Statement>* statement(std::string_view name) const;
+  // Null unless the name is taken.
+  const sql::StatementDefinition* definition(std::string_view name) const;
+  void cache(std::string_view name, std::shared_ptr<sql::Statement> statement);
+
+  // For Parse and Close. A Parse closes its name first.
+  void close_statement(std::string_view name);
   void add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement);
-  bool close_statement(std::string_view name);
-  // These are undone if their replies are dropped.
+  // Unlike a Close, these are undone if their replies are dropped.
   bool deallocate(std::string_view name);
   void deallocate_all();
 
+  void note_replies_sent();
+  // Once the session has gone back to the profile that its client has heard of.
   // If the reply to its Parse is dropped, some drivers prepare a statement again, some use it all the same,
   // and some forget it. So the latest of these stay, but give way to another of the same name.
   // One that has replaced a statement which the client knew goes, or it would run in that one's place.
-  void note_replies_sent();
-  void note_replies_dropped();
-  // Whether note_replies_dropped() may destroy a statement.
-  bool has_unsent_changes() const { return !new_statements_.empty() || !closed_statements_.empty(); }
-  bool is_taken(std::string_view name) const;
+  void note_refusal();
 
   // Null unless it was bound.
   BoundPortal* portal(std::string_view name);
@@ -52,8 +59,6 @@ class Prepared {
   void close_portal(std::string_view name);
   void close_ended_portals();
   void release_buffers();
-
-  void clear();
 
  private:
   // Debian's Abseil has a string_view of its own, and looks up only by that.
@@ -70,18 +75,25 @@ class Prepared {
     const void* statement = nullptr;
   };
 
+  struct Closing {
+    std::string name;
+    bool was_known;  // The name meant a statement at that moment.
+  };
+
+  const sql::SessionProfile::Statements& named() const { return profiles_.present().parsed; }
+  // True if the name was taken.
+  bool remove(std::string_view name);
+
+  sql::ProfileHistory& profiles_;
   mutable std::array<Place, 8> recent_places_;
   mutable size_t places_noted_ = 0;
   ByName<std::shared_ptr<sql::Statement>> statements_;
   ByName<std::unique_ptr<BoundPortal>> portals_;
   std::unique_ptr<BoundPortal> unnamed_portal_;  // It stays, so that its buffers are used again.
   bool has_used_unnamed_portal_ = false;         // Since it was last closed. Otherwise it is left to go cold.
-  std::vector<std::string> new_statements_;
-  ByName<std::shared_ptr<sql::Statement>>
-      deallocated_;                             // Since the last replies, by which the client knew them.
-  std::vector<std::string> closed_statements_;  // Since the last replies. The client may never hear of it.
-  std::set<std::string> closed_unheard_;        // The client may go on using these names.
-  std::vector<std::string> unannounced_;        // Some of statements_, oldest first.
+  std::vector<Closing> closings_;                // Since the last replies. The client may never hear of them.
+  std::set<std::string> closed_unheard_;         // The client may go on using these names.
+  std::vector<std::string> unannounced_;  // Those of statements_ that are not in the profile, oldest first.
 };
 
 }  // namespace spillway::pgwire

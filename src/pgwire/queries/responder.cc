@@ -30,21 +30,21 @@ Dependency dependency_of(const sql::SqlError& error) {
 
 }  // namespace
 
-sql::Failure Responder::flush(Moment moment, Link::Listener listen) {
+sql::Failure Responder::flush(Moment moment, Transport::Listener listen) {
   const auto refusal_of_memory = MemoryRefusal::forbidden();  // Half a message may have gone out.
   if (has_ended()) return std::make_unique<sql::SqlError>(*farewell_);
   if (replies_.bytes().empty()) return nullptr;
   if (sql::Failure refusal = confirm()) return refusal;
-  prepared_.note_replies_sent();
+  prepared_->note_replies_sent();
   if (moment == Moment::end_of_round_trip) {
     session_->become_idle();  // AC3.
   } else {
     session_->activity().show_wait(sql::WaitEvent::client_write);
   }
-  const Status sent =
-      moment == Moment::within_statement ? link_.send_replies_interruptibly(listen) : link_.send_replies();
+  const Status sent = moment == Moment::within_statement ? transport_.send_replies_interruptibly(listen)
+                                                         : transport_.send_replies();
   if (moment != Moment::end_of_round_trip) session_->activity().show_wait(sql::WaitEvent::none);
-  if (!sent.ok() && !link_.is_broken()) sql::throw_interrupted(sent);
+  if (!sent.ok() && !transport_.is_broken()) sql::throw_interrupted(sent);
   if (!sent.ok()) {
     end(link_failure(sent));
     return link_failure(sent);
@@ -60,7 +60,6 @@ sql::Failure Responder::confirm() {
     return nullptr;
   }
   replies_.clear();
-  prepared_.note_replies_dropped();
   if (leaves_commit_in_doubt(*refusal_)) farewell_ = std::make_unique<sql::SqlError>(*refusal_);
   return std::make_unique<sql::SqlError>(*refusal_);
 }
@@ -92,6 +91,7 @@ sql::Failure Responder::try_to_send(sql::Failure error) {
     CHECK(replies_.bytes().empty());  // O4.
     error = std::move(refusal_);
     session_->disown_unconfirmed();  // O2.
+    prepared_->note_refusal();
   } else {
     session_->fail();
   }
@@ -139,16 +139,16 @@ std::optional<LogPosition> Responder::prepare_acknowledgement() {
 }
 
 void Responder::preload_for_sending() const {
-  preload_object(link_);
-  preload_object(prepared_);
+  preload(&transport_, 3 * cache_line_bytes);
+  preload_object(*prepared_);
   session_->preload_for_confirm();
 }
 
-bool Responder::try_to_acknowledge() { return confirm_acknowledgement() && link_.try_to_send_replies(); }
+bool Responder::try_to_acknowledge() { return confirm_acknowledgement() && transport_.try_to_send_replies(); }
 
 void Responder::finish_acknowledging() {
   if (has_ended() || !confirm_acknowledgement()) return;
-  if (const Status sent = link_.send_replies(); !sent.ok()) end(link_failure(sent));
+  if (const Status sent = transport_.send_replies(); !sent.ok()) end(link_failure(sent));
 }
 
 // After it has succeeded, another call waits for nothing. If it fails, the commit is in doubt (O2).
@@ -157,7 +157,7 @@ bool Responder::confirm_acknowledgement() {
     end(std::move(refusal));
     return false;
   }
-  prepared_.note_replies_sent();
+  prepared_->note_replies_sent();
   session_->become_idle();  // AC3.
   return true;
 }
@@ -208,10 +208,10 @@ void Responder::send_farewell() {
   if (is_amid_message_) return;
   if (!replies_.bytes().empty()) confirm();
   reply(Dependency::none).report(Severity::fatal, *farewell_, settings_.client_encoding());
-  link_.send_replies().ignore();
+  transport_.send_replies().ignore();
 }
 
-void Responder::flush_or_throw(Link::Listener listen) {
+void Responder::flush_or_throw(Transport::Listener listen) {
   if (const sql::Failure failed = flush(Moment::within_statement, listen)) throw sql::ClientFailure{*failed};
 }
 
@@ -261,7 +261,7 @@ void Responder::suspend() {
 }
 
 bool Responder::awaits_answer() const {
-  const Bytes unread = link_.inbox().unread();
+  const Bytes unread = transport_.inbox().unread();
   return unread.empty() || unread.front() == 'S' || unread.front() == 'H';
 }
 
@@ -277,13 +277,13 @@ void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
 
 bool Responder::deallocate(std::string_view statement_name) {
   const auto refusal = MemoryRefusal::forbidden();  // It gives back more than it takes.
-  if (!statement_name.empty()) return prepared_.deallocate(statement_name);
-  prepared_.deallocate_all();
+  if (!statement_name.empty()) return prepared_->deallocate(statement_name);
+  prepared_->deallocate_all();
   return true;
 }
 
 bool Responder::has_portal(std::string_view name) const {
-  const BoundPortal* portal = prepared_.portal(name);
+  const BoundPortal* portal = prepared_->portal(name);
   return portal != nullptr && portal->portal.is_live();
 }
 
@@ -294,7 +294,7 @@ void Responder::begin_copy_in(size_t columns, bool binary) {
 
 void Responder::await_copy_data(io::Duration patience) {
   session_->activity().show_wait(sql::WaitEvent::client_read);
-  const Status received = link_.receive(io::after(patience));
+  const Status received = transport_.receive(io::after(patience));
   session_->activity().show_wait(sql::WaitEvent::none);
   if (session_->activity().is_terminated()) throw sql::termination_error();
   if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));
@@ -302,7 +302,7 @@ void Responder::await_copy_data(io::Duration patience) {
 
 std::optional<Bytes> Responder::read_copy_data() {
   const auto refusal = MemoryRefusal::forbidden();  // The inbox asks for its memory itself.
-  const std::optional<Message> message = link_.inbox().take();
+  const std::optional<Message> message = transport_.inbox().take();
   if (!message) {
     await_copy_data(copy_poll_interval);
     return Bytes();
@@ -384,7 +384,7 @@ void Responder::take_stream_data(io::Duration patience, absl::FunctionRef<void(B
   if (has_client_ended_stream_) return;
   const auto refusal = MemoryRefusal::forbidden();
   await_copy_data(patience);
-  while (const std::optional<Message> message = link_.inbox().take()) {
+  while (const std::optional<Message> message = transport_.inbox().take()) {
     has_client_ended_stream_ = message->type == 'c';
     if (has_client_ended_stream_) return;
     if (message->type != 'd')

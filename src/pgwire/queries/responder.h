@@ -1,4 +1,4 @@
-// Responder is the client as a session sees it, and the only way from a session to the socket.
+// Responder is the client as a session sees it, and the only way from a session to its transport.
 // It gathers replies, and sends them when asked to or when they grow large.
 //   O1. Each reply says, as it is written, whether it depends on the log. The session's Gate knows up to
 //       which position. Replies leave only after a confirm() for them that began when they were all written
@@ -19,7 +19,7 @@
 
 #include "base/units.h"
 #include "pgwire/queries/prepared.h"
-#include "pgwire/wire/link.h"
+#include "pgwire/wire/transport.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
 
@@ -35,10 +35,13 @@ class Responder final : public sql::Client {
  public:
   enum class Moment : uint8_t { within_statement, midway, end_of_round_trip };
 
-  Responder(Link& link, const sql::Settings& settings, Prepared& prepared)
-      : link_(link), replies_(link.replies()), settings_(settings), prepared_(prepared) {}
+  Responder(Transport& transport, const sql::Settings& settings)
+      : transport_(transport), replies_(transport.replies()), settings_(settings) {}
   // Before any other call. A session cannot be made without its client.
-  void attach(sql::Session& session) { session_ = &session; }
+  void attach(sql::Session& session, Prepared& prepared) {
+    session_ = &session;
+    prepared_ = &prepared;
+  }
 
   // Says how to spell the rows that follow. `formats` must last as long as they do.
   void expect_rows(std::span<const sql::ResultColumn> columns, const Formats& formats);
@@ -54,7 +57,7 @@ class Responder final : public sql::Client {
   void suspend();
 
   // Sends the replies so far. The caller passes a failure on to send_error().
-  [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway, Link::Listener listen = {});
+  [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway, Transport::Listener listen = {});
   void send_error(sql::Failure error);
   // For a Sync whose commit has failed (O3).
   void send_commit_error(sql::Failure error);
@@ -106,18 +109,18 @@ class Responder final : public sql::Client {
   bool confirm_acknowledgement();
   sql::Failure try_to_send(sql::Failure error);
   void await_copy_data(io::Duration patience);
-  void flush_or_throw(Link::Listener listen = {});
+  void flush_or_throw(Transport::Listener listen = {});
   void flush_stream(absl::FunctionRef<void(Bytes)> take);
   void take_stream_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take);
   void report_settings();
   bool write_notifications();
   [[noreturn]] void end_and_throw(sql::Failure reason);
 
-  Link& link_;
+  Transport& transport_;
   Replies& replies_;
   sql::Session* session_ = nullptr;
   const sql::Settings& settings_;
-  Prepared& prepared_;
+  Prepared* prepared_ = nullptr;
 
   std::vector<sql::Type> row_types_;
   const Formats* row_formats_ = nullptr;

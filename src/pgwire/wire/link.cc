@@ -7,15 +7,15 @@ namespace spillway::pgwire {
 
 void Link::renew_buffers() {
   socket_->release_buffers();
-  inbox_.renew();
-  Replies(replies_).swap(replies_);
+  inbox().renew();
+  Replies(replies()).swap(replies());
 }
 
 Status Link::send_replies_interruptibly(Listener listen) {
   RETURN_IF_ERROR(await_write(listen));
   if (is_broken()) return send_replies();
   write_ = std::make_unique<Write>(workers_);
-  replies_.swap(write_->replies);
+  replies().swap(write_->replies);
   write_->task.spawn([this, &write = *write_] {
     write.outcome = socket().write(write.replies.bytes(), io::after(options_.stall_timeout));
   });
@@ -39,9 +39,9 @@ Status Link::await_write(Listener listen) {
 void Link::finish_write() {
   write_->task.join();
   write_failure_ = write_->outcome;
-  if (replies_.bytes().empty()) {  // For the room that it has.
-    replies_.swap(write_->replies);
-    replies_.clear();
+  if (replies().bytes().empty()) {  // For the room that it has.
+    replies().swap(write_->replies);
+    replies().clear();
   }
   write_.reset();
 }

@@ -1,33 +1,32 @@
-// Link is one client's socket with its two buffers, in plain text or over TLS. One task uses it.
+// Link is the Transport of a client that has a socket of its own, in plain text or over TLS.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
-#include <optional>
 
 #include "base/check.h"
 #include "base/memory_account.h"
 #include "io/tasks/task.h"
 #include "io/tls.h"
-#include "pgwire/wire/inbox.h"
 #include "pgwire/wire/options.h"
-#include "pgwire/wire/replies.h"
+#include "pgwire/wire/transport.h"
 
 namespace spillway::pgwire {
 
-class Link {
+class Link final : public Transport {
  public:
   Link(io::WorkerSet& workers, std::unique_ptr<io::Socket> socket, MemoryBudget& budget,
        const ServerOptions& options)
-      : workers_(workers),
+      : Transport(budget, options.stall_timeout),
+        workers_(workers),
         socket_(std::move(socket)),
-        options_(options),
-        inbox_(budget, options.stall_timeout) {}
+        options_(options) {}
 
   io::Socket& socket() { return *socket_; }
-  Inbox& inbox() { return inbox_; }
-  Replies& replies() { return replies_; }
+
+  io::Address address() const override { return socket_->peer(); }
+  bool has_gone() const override { return socket_->has_peer_closed(); }
+  void stop_listening() override { socket_->stop_reading(); }
+  void hang_up() override { socket_->shutdown(); }
 
   bool is_encrypted() const { return is_encrypted_; }
   // What the heap does not see of it.
@@ -36,7 +35,7 @@ class Link {
   }
   Status encrypt(const io::TlsContext& tls, io::Deadline deadline) {
     // Bytes that came in plain text must never pass for encrypted ones.
-    CHECK(inbox_.unread().empty());
+    CHECK(inbox().unread().empty());
     is_encrypted_ = true;
     // The new socket outlives the login and cannot be renewed. The reservation for TLS stands for it.
     const ChargedTo nobody(nullptr);
@@ -46,35 +45,29 @@ class Link {
   // Afterwards all that it holds is charged to the running task's account. Only before a session exists.
   void renew_buffers();
 
-  Status receive(io::Deadline deadline) {
-    return inbox_.receive(socket(), options_.max_message_bytes, deadline);
+  Status receive(io::Deadline deadline) override {
+    return inbox().receive(socket(), options_.max_message_bytes, deadline);
   }
 
-  // Once a session exists, only its Responder may call this (W1).
-  Status send_replies() {
+  Status send_replies() override {
     if (write_) [[unlikely]] {
       finish_write();
     }
     if (write_failure_.ok()) {
-      write_failure_ = socket().write(replies_.bytes(), io::after(options_.stall_timeout));
+      write_failure_ = socket().write(replies().bytes(), io::after(options_.stall_timeout));
     }
-    replies_.clear();
+    replies().clear();
     return write_failure_;
   }
-  // The same without waiting. If it returns false, send_replies() has to do the rest.
-  bool try_to_send_replies() {
+  bool try_to_send_replies() override {
     if (write_ || is_broken()) return false;
-    Bytes unsent = replies_.bytes();
+    Bytes unsent = replies().bytes();
     const bool is_sent = socket().try_write(unsent);
-    replies_.keep_last(unsent.size());
+    replies().keep_last(unsent.size());
     return is_sent;
   }
-  // As send_replies(), from within a statement, which must heed its timeout even if the client has stopped
-  // reading. After an interrupt the link is not broken: the write goes on, and later ones wait for it.
-  // While it waits, it calls `listen` every so often.
-  using Listener = std::optional<absl::FunctionRef<void()>>;
-  Status send_replies_interruptibly(Listener listen = {});
-  bool is_broken() const { return !write_failure_.ok(); }
+  Status send_replies_interruptibly(Listener listen) override;
+  bool is_broken() const override { return !write_failure_.ok(); }
 
  private:
   // With the part of the stack that decrypting takes.
@@ -95,9 +88,7 @@ class Link {
   std::unique_ptr<io::Socket> socket_;
   bool is_encrypted_ = false;
   const ServerOptions& options_;
-  Inbox inbox_;
-  Replies replies_;
-  Status write_failure_;  // Part of a message may be gone, so nothing can follow it.
+  Status write_failure_;
   std::unique_ptr<Write> write_;
 };
 

@@ -41,14 +41,14 @@ std::string_view name_of(ActivityState state) {
 }
 
 Activity::Activity(ActivityRegistry& registry, int32_t backend_id, const Settings& settings,
-                   Transaction& transaction, io::Socket* socket)
+                   Transaction& transaction, Peer* peer)
     : state_change_(io::wall_time()),
       registry_(registry),
       settings_(settings),
       user_id_(settings.user().id()),
       backend_id_(backend_id),
       transaction_(transaction),
-      socket_(socket),
+      peer_(peer),
       user_(settings.user()),
       database_(settings.database()),
       session_start_(state_change_) {
@@ -218,7 +218,7 @@ std::vector<int32_t> Activity::blockers() const {
 }
 
 std::optional<io::Address> Activity::client() const {
-  return socket_ == nullptr ? std::nullopt : std::optional(socket_->peer());
+  return peer_ == nullptr ? std::nullopt : std::optional(peer_->address());
 }
 
 void Activity::terminate() {
@@ -226,16 +226,16 @@ void Activity::terminate() {
   terminated_at_.compare_exchange_strong(never, io::now());
   is_terminated_ = true;
   cancel();
-  if (socket_ != nullptr) socket_->stop_reading();
+  if (peer_ != nullptr) peer_->stop_listening();
 }
 
 void Activity::end_if_abandoned() {
-  if (socket_ == nullptr) return;
+  if (peer_ == nullptr) return;
   if (!is_terminated()) {
-    if (socket_->has_peer_closed()) terminate();
+    if (peer_->has_gone()) terminate();
   } else if (io::now() - terminated_at_.load() >= time_for_farewell) {
     cancel();
-    socket_->shutdown();
+    peer_->hang_up();
   }
 }
 

@@ -19,6 +19,7 @@
 #include "base/page_reads.h"
 #include "io/network.h"
 #include "spillway/transaction.h"
+#include "sql/activity/peer.h"
 #include "sql/activity/statement_statistics.h"
 #include "sql/parser/fingerprint.h"
 #include "sql/settings/settings.h"
@@ -65,9 +66,9 @@ class Activity {
     PageReads reads;
   };
 
-  // `socket` is null for a session without a client.
+  // `peer` is null for a session without a client.
   Activity(ActivityRegistry& registry, int32_t backend_id, const Settings& settings, Transaction& transaction,
-           io::Socket* socket);
+           Peer* peer);
   Activity(const Activity&) = delete;
   Activity& operator=(const Activity&) = delete;
   ~Activity();
@@ -170,7 +171,7 @@ class Activity {
   const int32_t backend_id_;
 
   Transaction& transaction_;
-  io::Socket* const socket_;
+  Peer* const peer_;
   std::atomic<io::Instant> terminated_at_ = io::no_deadline;
   std::string query_;
   std::string_view statement_;

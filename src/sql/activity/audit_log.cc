@@ -47,7 +47,7 @@ void write_audit_line(std::string_view event, std::string_view description) {
 
 AuditedChanges::~AuditedChanges() {
   for (const Change& change : unconfirmed_) write_audit_line("in doubt", change.description);
-  keep_first(0);
+  roll_back_to(0);
 }
 
 void AuditedChanges::begin(const Activity& session, std::string_view role, std::string_view statement) {
@@ -60,17 +60,17 @@ void AuditedChanges::note_failure(size_t place, SqlState state) {
   if (place < open_.size()) open_[place].outcome = fmt::format("failed {}", state.code);
 }
 
-void AuditedChanges::keep_first(size_t count) {
+void AuditedChanges::roll_back_to(Mark count) {
   for (size_t place = count; place < open_.size(); ++place)
     write_audit_line(open_[place].outcome, open_[place].description);
   open_.resize(std::min(count, open_.size()));
 }
 
-void AuditedChanges::end_transaction(const Status& committed) {
-  if (!committed.ok() && !committed.is(Code::outcome_unknown)) return keep_first(0);
+void AuditedChanges::end(TransactionEnd how) {
+  if (how == TransactionEnd::rolled_back) return roll_back_to(0);
   for (Change& change : std::exchange(open_, {}))
-    committed.ok() ? unconfirmed_.push_back(std::move(change))
-                   : write_audit_line("in doubt", change.description);
+    how == TransactionEnd::committed ? unconfirmed_.push_back(std::move(change))
+                                     : write_audit_line("in doubt", change.description);
 }
 
 void AuditedChanges::confirm() {

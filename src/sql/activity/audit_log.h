@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sql/activity/activity.h"
+#include "sql/types/transaction_end.h"
 
 namespace spillway::sql {
 
@@ -25,10 +26,11 @@ class AuditedChanges {
   // `role` is current_user.
   void begin(const Activity& session, std::string_view role, std::string_view statement);
   // The number of those of the open transaction, which is also the place of the next.
-  size_t size() const { return open_.size(); }
+  using Mark = size_t;
+  Mark mark() const { return open_.size(); }
   void note_failure(size_t place, SqlState state);
-  void keep_first(size_t count);
-  void end_transaction(const Status& committed);
+  void roll_back_to(Mark count);
+  void end(TransactionEnd how);
   void confirm();
 
  private:

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "sql/types/transaction_end.h"
 
 namespace spillway::sql {
 
@@ -28,11 +29,14 @@ class SealedChanges {
     ++version_;
   }
   size_t size() const { return changes_.size(); }
-  void keep_first(size_t count) {
+  using Mark = size_t;
+  Mark mark() const { return size(); }
+  void roll_back_to(Mark count) {
     if (count >= size()) return;
     std::erase_if(changes_, [&](const auto& entry) { return entry.second.number >= count; });
     ++version_;
   }
+  void end(TransactionEnd /*how*/) { roll_back_to(0); }
   uint64_t version() const { return version_; }  // Rises with each change.
 
   const Map& all() const { return changes_; }

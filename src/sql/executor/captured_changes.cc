@@ -163,11 +163,11 @@ Bytes CapturedChanges::store_pieces(const FeedHeader& header) {
   return piece_.append(name);
 }
 
-void CapturedChanges::end(bool has_committed) {
+void CapturedChanges::end(TransactionEnd how) {
   kept_bytes_.reset();
   if (description_ids_.empty() && gaps_.is_empty()) return;
   gaps_.clear();
-  if (reservation_ && has_committed) reservation_->note_commit();
+  if (reservation_ && how == TransactionEnd::committed) reservation_->note_commit();
   reservation_.reset();
   for (std::string* buffer : {&tail_, &piece_}) {
     buffer->clear();

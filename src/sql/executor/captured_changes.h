@@ -14,6 +14,7 @@
 #include "sql/executor/temporary_space.h"
 #include "sql/feed/feed_log.h"
 #include "sql/feed/published_table.h"
+#include "sql/types/transaction_end.h"
 #include "txn/api/outbox.h"
 
 namespace spillway::sql {
@@ -42,7 +43,7 @@ class CapturedChanges {
 
   // The last thing before the commit. The next must be end(), since consumers wait for it (FL2).
   void store();
-  void end(bool has_committed);
+  void end(TransactionEnd how);
 
  private:
   uint64_t bytes() const { return kept_bytes_.value_or(spilled_.size() * feed_piece_bytes + tail_.size()); }

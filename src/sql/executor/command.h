@@ -3,9 +3,7 @@
 //   C2. It may point into the parse tree, the Schema and the Planner's arena. Its plan keeps them.
 #pragma once
 
-#include <algorithm>
-#include <optional>
-#include <vector>
+#include <utility>
 
 #include "sql/state/client.h"
 
@@ -14,17 +12,6 @@ namespace spillway::sql {
 class Execution;
 class Explanation;
 class OperationList;
-
-using ResultColumns = std::optional<std::vector<ResultColumn>>;  // Absent if it returns no rows.
-
-// Whether a client that was told of the one reads rows of the other rightly. Types are not enough: when
-// (debit, credit) becomes (credit, fee), it would take the credit for the debit.
-inline bool same_columns(const ResultColumns& left, const ResultColumns& right) {
-  if (!left || !right) return !left && !right;
-  return std::ranges::equal(*left, *right, [](const ResultColumn& one, const ResultColumn& other) {
-    return one.type == other.type && one.name == other.name;
-  });
-}
 
 class Command {
  public:

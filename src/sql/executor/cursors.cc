@@ -65,7 +65,7 @@ void Cursors::close(std::string_view name) {
   open_.erase(found);
 }
 
-void Cursors::close_after(Mark mark) {
+void Cursors::roll_back_to(Mark mark) {
   std::erase_if(open_, [&](const Open& cursor) { return cursor.mark > mark && !cursor.is_of_loop; });
 }
 

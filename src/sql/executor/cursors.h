@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "sql/executor/run.h"
+#include "sql/types/transaction_end.h"
 
 namespace spillway::sql {
 
@@ -36,14 +37,16 @@ class Cursors {
   void end_loops_after(Mark mark);
   // Of a cursor of either kind. Null if there is none.
   const ResultColumns* columns_of(std::string_view name) const;
-  // Before a commit, and once it has succeeded.
+  // Before a commit.
   void close_unheld() {
     if (!open_.empty()) std::erase_if(open_, [](const Open& cursor) { return !cursor.held; });
   }
-  void keep_held() { committed_ = mark(); }
-  void close_uncommitted() { close_after(committed_); }
+  void close_uncommitted() { roll_back_to(committed_); }
   Mark mark() const { return Mark{declared_}; }
-  void close_after(Mark mark);
+  void roll_back_to(Mark mark);
+  void end(TransactionEnd how) {
+    how == TransactionEnd::committed ? void(committed_ = mark()) : close_uncommitted();
+  }
   // No name finds those that were declared before this mark.
   Mark hidden() const { return hidden_; }
   void hide_up_to(Mark mark) { hidden_ = mark; }

@@ -23,6 +23,7 @@
 #include "sql/executor/deferred_work.h"
 #include "sql/executor/reference.h"
 #include "sql/executor/row_shares.h"
+#include "sql/types/transaction_end.h"
 
 namespace spillway::sql {
 
@@ -83,6 +84,7 @@ class ForeignKeyChecks {
   bool involves(const Table& table) const;
   Mark mark() const { return {deferred_.mark(), modes_}; }
   void roll_back_to(const Mark& mark);
+  void end(TransactionEnd /*how*/) { roll_back_to({}); }
 
  private:
   static constexpr size_t batch_size = 64;

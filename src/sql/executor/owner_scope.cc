@@ -43,7 +43,7 @@ OwnerScope::~OwnerScope() {
   CHECK(session_.rights.scope_ == this && session_.settings.current_user() == owner_);  // OS1.
   session_.rights.scope_ = outer_;
   if (confined_ == Confined::no) return;
-  session_.cursors.close_after(session_.cursors.hidden());
+  session_.cursors.roll_back_to(session_.cursors.hidden());
   session_.cursors.hide_up_to(hidden_cursors_);
   session_.settings.rollback_to(settings_);
 }

@@ -19,6 +19,7 @@
 #include "sql/parser/parser.h"
 #include "sql/rows/index_format.h"
 #include "sql/state/requirements.h"
+#include "sql/state/session_profile.h"
 #include "sql/types/enumeration.h"
 
 namespace spillway::sql {
@@ -43,6 +44,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
 
   // As a client would declare them, so with type_to_look_up() for a domain.
   std::vector<Type> declared_parameter_types() const;
+  StatementDefinition define() const { return {text, declared_parameter_types(), command->columns()}; }
   std::vector<ObjectId> relations() const;  // Its tables and views.
   // Whether PostgreSQL would keep what the statement's literals were read as: the search path is the same,
   // and no table or view of the plan has been altered, unless by the renaming of an enum's values.
@@ -67,6 +69,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<const StoredFunction*> displacing_functions;
 
   std::string text;
+  // Of a short statement that Parse has made, so that the profiles of all sessions share it.
+  std::shared_ptr<const StatementDefinition> definition;
   std::map<const Index*, IndexFormat> index_formats;  // Of those that are not simple.
   std::map<ObjectId, Reference> references;
   std::vector<std::unique_ptr<ReferentialAction>> referential_actions;

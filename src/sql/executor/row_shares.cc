@@ -123,8 +123,8 @@ RowShares::Holder RowShares::presence() const {
   return presence_;
 }
 
-void RowShares::roll_back_to(size_t count) {
-  has_dropped_holds_ |= size() > count;
+void RowShares::roll_back_to(Mark count) {
+  has_dropped_holds_ |= mark() > count;
   keep_first(count);
   if (presence_.use_count() <= 1) has_dropped_holds_ = false;
   if (!has_dropped_holds_) return;
@@ -141,7 +141,7 @@ void RowShares::roll_back_to(size_t count) {
 
 void RowShares::keep_first(size_t count) {
   size_t kept = holds_.size();
-  for (; !listings_.empty() && size() > count; listings_.pop_back()) {
+  for (; !listings_.empty() && mark() > count; listings_.pop_back()) {
     const Listing listing = listings_.back();
     if (listing.is_first) --kept;
     const Hold& hold = holds_[listing.hold];
@@ -160,7 +160,7 @@ void RowShares::keep_first(size_t count) {
   if (count <= max_single_holds) memory_.reset();
 }
 
-void RowShares::end() {
+void RowShares::end(TransactionEnd /*how*/) {
   keep_first(0);
   ended_.clear();
   is_present_ = has_dropped_holds_ = false;

@@ -22,6 +22,7 @@
 #include "spillway/transaction.h"
 #include "sql/catalog/table.h"
 #include "sql/types/hash_table.h"
+#include "sql/types/transaction_end.h"
 
 namespace spillway::sql {
 
@@ -80,11 +81,10 @@ class RowShares {
     while (Holder holder = try_acquire(table, key, mode)) await(std::move(holder));
   }
 
-  // For savepoints.
-  size_t size() const { return std::min(holds_.size(), max_single_holds) + listings_.size(); }
-  void roll_back_to(size_t count);
-  // After the engine's transaction has ended.
-  void end();
+  using Mark = size_t;
+  Mark mark() const { return std::min(holds_.size(), max_single_holds) + listings_.size(); }
+  void roll_back_to(Mark count);
+  void end(TransactionEnd how);
 
  private:
   using Hold = RowShareTable::Hold;

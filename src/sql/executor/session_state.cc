@@ -76,17 +76,17 @@ bool has_only_harmless_changes(const Schema& old, const Schema& now) {
 
 SessionState::SessionState(Database& database, Catalog& shared_catalog, const SystemCatalog& system,
                            Workspace& shared_workspace, ActivityRegistry& sessions, Client& its_client,
-                           Settings& its_settings, int32_t backend_id, io::Socket* socket)
+                           Settings& its_settings, int32_t backend_id, Peer* peer)
     : system_catalog(system),
       client(its_client),
       settings(its_settings),
       workspace(shared_workspace),
       transaction(database, Confirmation::deferred),
       catalog(shared_catalog, transaction),
-      block(transaction, catalog, settings, cursors, shared_workspace, rights),
+      block(transaction, catalog, settings, cursors, shared_workspace, rights, profiles),
       rights(catalog, transaction, block.sealed_changes(), settings),
       server_defaults_(shared_catalog.server_defaults()),
-      activity(sessions, backend_id, settings, transaction, socket) {
+      activity(sessions, backend_id, settings, transaction, peer) {
   if (const CatalogFollower* follower = shared_catalog.follower()) {
     standby = std::make_unique<StandbySession>(follower->barrier(), catalog, transaction);
     settings.enter_hot_standby();

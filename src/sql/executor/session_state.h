@@ -17,6 +17,7 @@
 #include "sql/expression/context.h"
 #include "sql/settings/settings.h"
 #include "sql/state/client.h"
+#include "sql/state/session_profile.h"
 #include "sql/state/session_rights.h"
 #include "sql/state/standby_session.h"
 
@@ -29,7 +30,7 @@ class SessionState final : public FunctionHost {
  public:
   SessionState(Database& database, Catalog& shared_catalog, const SystemCatalog& system,
                Workspace& shared_workspace, ActivityRegistry& sessions, Client& its_client,
-               Settings& its_settings, int32_t backend_id, io::Socket* socket);
+               Settings& its_settings, int32_t backend_id, Peer* peer);
 
   // The statement's timeout counts from here. Parse, Bind and Execute
   // share one timeout, so the first two end with pause_timer(), which carries their time over.
@@ -135,6 +136,7 @@ class SessionState final : public FunctionHost {
   Settings& settings;
   Workspace& workspace;
   Transaction transaction;
+  ProfileHistory profiles;
   CatalogView catalog;
   Cursors cursors;
   bool is_in_loop_over_write = false;  // Of PL/pgSQL.
@@ -148,9 +150,8 @@ class SessionState final : public FunctionHost {
   // For currval, by counter. lastval is the currval of the sequence that was last drawn from.
   std::map<ObjectId, int64_t> sequence_values;
   std::optional<ObjectId> last_sequence;
-  std::map<std::string, std::shared_ptr<PreparedQuery>, std::less<>> prepared_queries;  // Of PREPARE.
-  // What those names meant at the last reply, for a refusal to bring back. Null if they were free.
-  decltype(prepared_queries) confirmed_queries;
+  // The plans for what the profile has of PREPARE. One that is missing or outdated is made when it is needed.
+  std::map<std::string, std::shared_ptr<PreparedQuery>, std::less<>> prepared_queries;
   bool is_memory_waived = false;  // sql/session/memory_waiver.h.
 
  private:

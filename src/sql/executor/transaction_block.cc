@@ -65,16 +65,9 @@ void TransactionBlock::commit() {
   const Status committed = notifier() != nullptr && notifier()->requests() > 0
                                ? commit_and_notify(*notifier())
                                : commit_writes({});
-  if (captured_) captured_->end(committed.ok());
-  if (sharing_) sharing_->audited.end_transaction(committed);
-  if (committed.ok()) {
-    settings_.commit();
-    cursors_.keep_held();
-    for (const std::string& user : revoked_users_) catalog_.catalog().revocations().announce(user);
-  } else {
-    settings_.rollback();
-    cursors_.close_uncommitted();
-  }
+  parts().end(committed.ok()                        ? TransactionEnd::committed
+              : committed.is(Code::outcome_unknown) ? TransactionEnd::in_doubt
+                                                    : TransactionEnd::rolled_back);
   end();
   or_fail(committed);
 }
@@ -93,15 +86,6 @@ void TransactionBlock::prepare_commit() try {
 } catch (...) {
   rollback();
   throw;
-}
-
-void TransactionBlock::end_sharing() {
-  if (!sharing_) return;
-  sharing_->checks.roll_back_to({});
-  sharing_->triggers.roll_back_to({});
-  sharing_->shares.end();
-  sharing_->audited.keep_first(0);
-  if (sharing_->notifier) sharing_->notifier->keep_first(0);
 }
 
 Status TransactionBlock::commit_and_notify(Notifier& notifier) {
@@ -184,14 +168,8 @@ Status TransactionBlock::roll_back_subtransaction() {
 
 void TransactionBlock::add_mark(std::string_view name) {
   rethrow_torn_call();
-  marks_.push_back(
-      {std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(), settings_.mark(),
-       cursors_.mark(), portals_.mark(), advisory_locks_.mark(), revoked_users_.size(),
-       sealed_changes_.size(), options_.read_only, sharing_ ? sharing_->shares.size() : 0,
-       sharing_ ? sharing_->checks.mark() : ForeignKeyChecks::Mark(),
-       sharing_ ? sharing_->triggers.mark() : TriggerQueue::Mark(),
-       captured_ ? captured_->mark() : CapturedChanges::Mark(), sharing_ ? sharing_->audited.size() : 0,
-       notifier() != nullptr ? notifier()->requests() : 0});
+  marks_.push_back({std::string(name), or_fail(transaction_.savepoint()), catalog_.changes(), portals_.mark(),
+                    options_.read_only, parts().mark()});
 }
 
 void TransactionBlock::release(std::string_view name) {
@@ -267,10 +245,6 @@ Status TransactionBlock::note_confirmed() {
   return {};
 }
 
-void TransactionBlock::claim_account(const std::string& user) {
-  if (!claim_) claim_.emplace(catalog_.catalog().revocations(), user);
-}
-
 void TransactionBlock::require_writable(std::string_view statement) const {
   if (!options_.read_only) return;
   sql::fail(sqlstate::read_only_sql_transaction, "cannot execute {} in a read-only transaction", statement);
@@ -302,21 +276,9 @@ size_t TransactionBlock::find_mark(std::string_view name) const {
 Status TransactionBlock::undo_to(const Mark& mark) {
   const auto refusal = MemoryRefusal::forbidden();  // B1.
   torn_call_.reset();
-  cursors_.close_after(mark.cursors);
+  parts().roll_back_to(mark.parts);
   catalog_.roll_back_to(mark.tables);
-  settings_.rollback_to(mark.settings);
-  revoked_users_.resize(mark.revoked_users);
-  sealed_changes_.keep_first(mark.sealed_changes);
   options_.read_only = settings_.transaction_options().read_only;
-  if (sharing_) {
-    sharing_->checks.roll_back_to(mark.foreign_keys);
-    sharing_->triggers.roll_back_to(mark.triggers);
-    sharing_->shares.roll_back_to(mark.row_shares);
-    sharing_->audited.keep_first(mark.audited_changes);
-    if (sharing_->notifier) sharing_->notifier->keep_first(mark.channel_requests);
-  }
-  if (captured_) captured_->roll_back_to(mark.captured);
-  advisory_locks_.release_since(mark.advisory_locks);
   RETURN_IF_ERROR(transaction_.rollback_to(mark.savepoint));
   if (captured_) captured_->gaps().forget_undone_writes();
   return {};
@@ -324,29 +286,19 @@ Status TransactionBlock::undo_to(const Mark& mark) {
 
 void TransactionBlock::undo_all() {
   torn_call_.reset();
-  cursors_.close_uncommitted();
+  cursors_.close_uncommitted();  // They read through the transaction.
   catalog_.roll_back_to({});
-  settings_.rollback();
   transaction_.rollback();
-  if (captured_) captured_->end(/*has_committed=*/false);
-  exported_snapshots_.clear();
-  end_sharing();
-  advisory_locks_.release_since({});
-  claim_.reset();
+  parts().end(TransactionEnd::rolled_back);
   marks_.clear();
 }
 
+// The parts have ended.
 void TransactionBlock::end() {
   state_ = State::none;
   has_queried_ = has_had_savepoints_ = has_lost_savepoints_ = false;
   marks_.clear();
-  end_sharing();
-  advisory_locks_.release_since({});
   catalog_.forget_snapshot();
-  exported_snapshots_.clear();
-  revoked_users_.clear();
-  sealed_changes_.keep_first(0);
-  claim_.reset();
   portals_.end_all();
 }
 

@@ -1,7 +1,7 @@
 // TransactionBlock is a session's transaction as PostgreSQL's clients know it: implicit, begun by
 // BEGIN, or failed.
-//   B1. The engine's transaction, the schema, the settings, the cursors and the portals begin, end and
-//       roll back to a savepoint together.
+//   B1. The engine's transaction, the schema, the portals and all that parts() lists begin, end and roll back
+//       to a savepoint together.
 //   B2. An error undoes the work since the last savepoint at once, and so releases its locks,
 //       although the block stays failed until the client ends it.
 //   B3. A function that has written and then failed is rolled back, even if its error is dropped, as by a
@@ -30,19 +30,24 @@
 #include "sql/state/advisory_holds.h"
 #include "sql/state/exported_snapshots.h"
 #include "sql/state/notifications.h"
+#include "sql/state/transaction_effects.h"
+#include "sql/state/transaction_parts.h"
 
 namespace spillway::sql {
 
 class TransactionBlock {
  public:
   TransactionBlock(Transaction& transaction, CatalogView& catalog, Settings& settings, Cursors& cursors,
-                   Workspace& workspace, SessionRights& rights)
+                   Workspace& workspace, SessionRights& rights, ProfileHistory& profiles)
       : transaction_(transaction),
         catalog_(catalog),
         settings_(settings),
         cursors_(cursors),
         workspace_(workspace),
-        rights_(rights) {}
+        rights_(rights),
+        setting_changes_(settings, profiles),
+        revoked_users_(catalog.catalog().revocations()),
+        advisory_locks_(transaction, profiles) {}
 
   // While it lives, the session's own DDL leaves the tables of that plan alone. The plan may be null.
   class Use {
@@ -142,11 +147,9 @@ class TransactionBlock {
   void abort();
   void note_refusal() { is_refused_ = true; }  // B4.
   bool is_refused() const { return is_refused_; }
-  // DISCARD ALL, PREPARE and DEALLOCATE are unanswered until their replies may leave.
+  // A DISCARD ALL is unanswered until its reply may leave.
   void note_reset() { has_unanswered_reset_ = true; }
-  void note_preparation() { has_unanswered_preparation_ = true; }
-  void note_answer() { has_unanswered_reset_ = has_unanswered_preparation_ = false; }
-  bool has_unanswered_preparation() const { return has_unanswered_preparation_; }
+  void note_answer() { has_unanswered_reset_ = false; }
   bool has_unanswered_reset() const { return has_unanswered_reset_; }
   // B3.
   void note_torn_call(const SqlError& error) { torn_call_ = std::make_unique<SqlError>(error); }
@@ -174,11 +177,9 @@ class TransactionBlock {
   // After AND CHAIN has set the modes. No failure takes those back.
   void note_chained() { first_options_ = options_; }
   void note_query() { has_queried_ = true; }
-  // They end with the transaction (ES1).
-  std::forward_list<ExportedSnapshots::Listing>& exported_snapshots() { return exported_snapshots_; }
+  std::forward_list<ExportedSnapshots::Listing>& exported_snapshots() { return exports_.listings; }
   void import_snapshot(ExportedSnapshots& all, std::string_view name, std::optional<ObjectId> database);
-  // That user's sessions end if this commits.
-  void note_revocation(std::string user) { revoked_users_.push_back(std::move(user)); }
+  RevokedUsers& revoked_users() { return revoked_users_; }
   SealedChanges& sealed_changes() { return sealed_changes_; }
   // Once its commits are confirmed, and before the client hears of them (SE5 in seal.h).
   Status note_confirmed();
@@ -186,8 +187,6 @@ class TransactionBlock {
   // A NOTIFY, LISTEN or UNLISTEN has committed. The log may know nothing of it, but no refusal can take it
   // back.
   bool has_unconfirmed_channel_change() const { return has_unconfirmed_channel_change_; }
-  // Before a user asks for the lock of its own account. It lasts as long as that lock can.
-  void claim_account(const std::string& user);
   void require_writable(std::string_view statement) const;
   void require_block(std::string_view statement) const;
   void forbid_block(std::string_view statement);
@@ -203,25 +202,6 @@ class TransactionBlock {
  private:
   enum class State : uint8_t { none, implicit, implicit_block, explicit_block, failed };
 
-  struct Mark {
-    std::string name;
-    Savepoint savepoint;
-    ObjectChanges tables;
-    Settings::Mark settings;
-    Cursors::Mark cursors;
-    Portals::Mark portals;
-    AdvisoryHolds::Mark advisory_locks;
-    size_t revoked_users = 0;
-    size_t sealed_changes = 0;
-    bool read_only = false;
-    size_t row_shares = 0;
-    ForeignKeyChecks::Mark foreign_keys = {};
-    TriggerQueue::Mark triggers = {};
-    CapturedChanges::Mark captured;
-    size_t audited_changes = 0;
-    size_t channel_requests = 0;
-  };
-
   // A session that uses no foreign key, trigger, FOR SHARE, channel or DDL goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
@@ -229,6 +209,14 @@ class TransactionBlock {
           checks(block.transaction_, shares, block.options_, {block.workspace_, block.settings_},
                  block.rights_),
           triggers(checks.modes(), {block.workspace_, block.settings_}) {}
+
+    using Parts = PartList<ForeignKeyChecks, TriggerQueue, RowShares, AuditedChanges, Notifier>;
+    using Mark = Parts::Mark;
+
+    Parts parts() { return Parts(&checks, &triggers, &shares, &audited, notifier ? &*notifier : nullptr); }
+    Mark mark() { return parts().mark(); }
+    void roll_back_to(const Mark& mark) { parts().roll_back_to(mark); }
+    void end(TransactionEnd how) { parts().end(how); }
 
     RowShares shares;
     ForeignKeyChecks checks;
@@ -238,13 +226,29 @@ class TransactionBlock {
     std::optional<Notifier> notifier;
   };
 
+  // The feed's consumers wait for the end of the captured changes, so those come early.
+  using Parts = PartList<Cursors, CapturedChanges, SettingChanges, RevokedUsers, SealedChanges, Sharing,
+                         AdvisoryHolds, SnapshotExports>;
+
+  struct Mark {
+    std::string name;
+    Savepoint savepoint;
+    ObjectChanges tables;
+    Portals::Mark portals;  // They outlast a failure, and end only with the client's ROLLBACK.
+    bool read_only = false;
+    Parts::Mark parts;
+  };
+
+  Parts parts() {
+    return Parts(&cursors_, captured_.get(), &setting_changes_, &revoked_users_, &sealed_changes_,
+                 sharing_.get(), &advisory_locks_, &exports_);
+  }
   Sharing& sharing() {
     if (!sharing_) sharing_ = std::make_unique<Sharing>(*this);
     return *sharing_;
   }
   void add_mark(std::string_view name);
   void prepare_commit();
-  void end_sharing();
 
   using OnPlaced = std::function<void(LogPosition)>;
   Status commit_writes(const OnPlaced& on_placed) {
@@ -267,7 +271,7 @@ class TransactionBlock {
   std::unique_ptr<Sharing> sharing_;
   std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a table.
   std::unique_ptr<SqlError> torn_call_;        // No savepoint is younger, so any rollback undoes the call.
-  std::forward_list<ExportedSnapshots::Listing> exported_snapshots_;
+  SnapshotExports exports_;
   const Use* innermost_use_ = nullptr;
 
   State state_ = State::none;
@@ -280,16 +284,15 @@ class TransactionBlock {
   bool has_unconfirmed_channel_change_ = false;
   bool is_refused_ = false;
   bool has_unanswered_reset_ = false;
-  bool has_unanswered_preparation_ = false;
   TransactionOptions options_;
   TransactionOptions first_options_;
   int64_t start_time_ = 0;
   Portals portals_;
   std::vector<Mark> marks_;
-  std::vector<std::string> revoked_users_;
+  SettingChanges setting_changes_;
+  RevokedUsers revoked_users_;
   SealedChanges sealed_changes_;
-  std::optional<Revocations::Claim> claim_;
-  AdvisoryHolds advisory_locks_{transaction_};
+  AdvisoryHolds advisory_locks_;
 };
 
 }  // namespace spillway::sql

@@ -17,6 +17,7 @@
 
 #include "sql/executor/foreign_key_checks.h"
 #include "sql/executor/table_triggers.h"
+#include "sql/types/transaction_end.h"
 
 namespace spillway::sql {
 
@@ -99,6 +100,7 @@ class TriggerQueue {
 
   Mark mark() const { return deferred_.mark(); }
   void roll_back_to(const Mark& mark);
+  void end(TransactionEnd /*how*/) { roll_back_to({}); }
 
  private:
   size_t open_change(ObjectId table, TriggerEvent event);

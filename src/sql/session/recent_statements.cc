@@ -26,6 +26,13 @@ size_t plan_bytes(size_t bytes_before) {
   return std::max(bytes_of_connection(), bytes_before + least_bytes) - bytes_before;
 }
 
+void require_columns(const Statement& fresh, const ResultColumns& promised) {
+  if (same_columns(fresh.columns(), promised)) return;
+  SqlError error(sqlstate::feature_not_supported, "cached plan must not change result type");
+  error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
+  throw error;
+}
+
 }  // namespace
 
 void RecentStatements::make_key(std::string_view text, std::span<const Type> parameter_types) {
@@ -54,6 +61,13 @@ std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
     statement = std::make_shared<Statement>(*statement);
     statement->literal_time_ = session_.time().for_literals();
   }
+  return statement;
+}
+
+std::shared_ptr<Statement> RecentStatements::prepare(const StatementDefinition& definition) {
+  std::shared_ptr<Statement> statement = prepare(definition.text, definition.parameter_types);
+  require_columns(*statement, definition.columns);
+  if (statement->literal_time_ && definition.literal_time) statement->literal_time_ = definition.literal_time;
   return statement;
 }
 
@@ -100,11 +114,7 @@ const Plan& RecentStatements::current_plan(Statement& statement) {
   }
   session_.transaction.depend_on(statement.schema_position());
   const std::shared_ptr<const Statement> fresh = prepare_again(statement);
-  if (!same_columns(fresh->columns(), statement.columns())) {
-    SqlError error(sqlstate::feature_not_supported, "cached plan must not change result type");
-    error.routine = "RevalidateCachedQuery";  // On which JDBC and asyncpg prepare the statement again.
-    throw error;
-  }
+  require_columns(*fresh, statement.columns());
   if (!statement.literal_time_ ||
       !statement.plan().keeps_literals(*fresh->plan().schema, fresh->plan().search_path)) {  // N4.
     statement.literal_time_ = fresh->literal_time_;
@@ -136,10 +146,13 @@ std::shared_ptr<Plan> RecentStatements::plan_text(std::string_view text, Paramet
   if (parsed.size() > 1) {
     fail(sqlstate::syntax_error, "cannot insert multiple commands into a prepared statement");
   }
+  const bool is_of_parse = parameters.may_grow;
   std::shared_ptr<Plan> plan =
       make_plan(session_, tree, parsed.empty() ? nullptr : &parsed.front(), std::move(parameters));
   plan->text = text;
   plan->fingerprint = Fingerprint::of(text);
+  if (is_of_parse && text.size() <= PlanCache::max_text_bytes)
+    plan->definition = std::make_shared<const StatementDefinition>(plan->define());
   plan->bytes = plan_bytes(bytes_before);
   return plan;
 }

@@ -31,6 +31,8 @@ class RecentStatements {
 
   // For the extended protocol.
   std::shared_ptr<Statement> prepare(std::string_view text, std::span<const Type> parameter_types);
+  // The same for one that the profile has. Fails as current_plan() does.
+  std::shared_ptr<Statement> prepare(const StatementDefinition& definition);
   // Null unless this session has prepared it lately. It cannot fail, and holds until a statement is planned.
   Statement* find_prepared(std::string_view text, std::span<const Type> parameter_types);
 

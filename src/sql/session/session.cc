@@ -45,10 +45,10 @@ void Portal::preload() const {
   if (member_) preload_object(*member_);
 }
 
-Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id, io::Socket* socket)
+Session::Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id, Peer* peer)
     : state_(std::make_unique<SessionState>(engine.database_, *engine.catalog_, system::catalog(),
                                             *engine.workspace_, *engine.sessions_, client, settings,
-                                            backend_id, socket)),
+                                            backend_id, peer)),
       statements_(*state_, *engine.plans_) {
   state_->set_functions(std::make_unique<procedural::Runner>(*state_, *engine.functions_));
 }
@@ -152,17 +152,30 @@ Failure Session::query(std::string_view text) {
 
 Failure Session::prepare(std::string_view text, std::span<const Type> parameter_types,
                          std::shared_ptr<Statement>& statement) {
+  return prepare_with(
+      text, !parameter_types.empty(), [&] { return statements_.prepare(text, parameter_types); }, statement);
+}
+
+Failure Session::prepare(const StatementDefinition& definition, std::shared_ptr<Statement>& statement) {
+  return prepare_with(
+      definition.text, !definition.parameter_types.empty(), [&] { return statements_.prepare(definition); },
+      statement);
+}
+
+Failure Session::prepare_with(std::string_view text, bool has_parameter_types,
+                              absl::FunctionRef<std::shared_ptr<Statement>()> make,
+                              std::shared_ptr<Statement>& statement) {
   if (replication_) replication_->end_export();
   const bool has_done_nothing_else = !is_in_transaction() || has_only_prepared_;
   state_->activity.set_statement(text);
   const absl::Cleanup forget_text = [this] { state_->activity.set_statement({}); };
   return guarded([&] {
     has_only_prepared_ = has_done_nothing_else;
-    const MemoryWaiver waiver(*state_, parameter_types.empty() && MemoryWaiver::is_for(text));
+    const MemoryWaiver waiver(*state_, !has_parameter_types && MemoryWaiver::is_for(text));
     state_->activity.show_query(text);
     state_->begin_statement(text);
     state_->plan_and_lock([&]() -> const Plan& {
-      statement = statements_.prepare(text, parameter_types);
+      statement = make();
       state_->require_runnable(statement->plan());
       return statement->plan();
     });
@@ -327,17 +340,28 @@ void Session::end_preparation() {
 
 void Session::disown_unconfirmed() {
   state_->block.abort();
-  state_->settings.revert_to_confirmed();
-  state_->block.advisory_locks().release_unconfirmed();
-  state_->confirmed_queries.merge(state_->prepared_queries);
-  state_->prepared_queries = std::exchange(state_->confirmed_queries, {});
-  std::erase_if(state_->prepared_queries, [](const auto& entry) { return entry.second == nullptr; });
+  adopt(state_->profiles.answered());
   // Whether a number was drawn may have depended on a row that is not durable (R5).
   state_->sequence_values.clear();
   state_->last_sequence.reset();
   state_->transaction.disown_unconfirmed();
   state_->catalog.follow_transaction();
   state_->rights.forget();
+}
+
+ProfileHistory& Session::profiles() { return state_->profiles; }
+
+void Session::adopt(const SessionProfile& profile) {
+  const auto refusal = MemoryRefusal::forbidden();
+  ProfileHistory& profiles = state_->profiles;
+  SessionProfile adopted = profile;
+  if (adopted.settings != profiles.present().settings)
+    state_->settings.restore(adopted.settings ? *adopted.settings : SettingDefaults());
+  std::erase_if(state_->prepared_queries,
+                [&](const auto& entry) { return !adopted.prepared.contains(entry.first); });
+  state_->block.advisory_locks().release_beyond(adopted.advisory_locks);
+  adopted.advisory_locks = profiles.present().advisory_locks;
+  profiles.change([&](SessionProfile& next) { next = std::move(adopted); });
 }
 
 bool Session::has_unanswered_reset() const { return state_->block.has_unanswered_reset(); }
@@ -354,7 +378,7 @@ void Session::preload_for_fetch() const {
 }
 
 void Session::preload_for_confirm() const {
-  spillway::preload(state_.get(), cache_line_bytes);
+  spillway::preload(state_.get(), 2 * cache_line_bytes);
   spillway::preload(&state_->block, 2 * cache_line_bytes);
   spillway::preload(&state_->activity, 2 * cache_line_bytes);
 }
@@ -374,9 +398,7 @@ bool Session::fetch(Pipeline& pipeline) {
 
 // No refusal can take back what the session has done so far.
 void Session::note_answer() {
-  state_->settings.confirm();
-  state_->block.advisory_locks().confirm();
-  if (state_->block.has_unanswered_preparation()) state_->confirmed_queries.clear();
+  state_->profiles.note_answer();
   state_->block.note_answer();
 }
 

@@ -30,6 +30,7 @@
 #include "sql/session/statement.h"
 #include "sql/state/client.h"
 #include "sql/state/notifications.h"
+#include "sql/state/session_profile.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -70,11 +71,9 @@ class Portal {
 
 class Session {
  public:
-  // The client, the settings and the socket must outlive it. Destroying it rolls back. The id is positive,
-  // and no other session of the engine has it. The socket serves only to notice that the client has gone, and
-  // to wake it.
-  Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id,
-          io::Socket* socket = nullptr);
+  // The client, the settings and the peer must outlive it. Destroying it rolls back. The id is positive,
+  // and no other session of the engine has it.
+  Session(Engine& engine, Client& client, Settings& settings, int32_t backend_id, Peer* peer = nullptr);
   ~Session();
 
   // The simple protocol: runs each statement, with describe, rows and complete to the client.
@@ -83,6 +82,8 @@ class Session {
   // Parameter types that are missing or unknown are inferred.
   [[nodiscard]] Failure prepare(std::string_view text, std::span<const Type> parameter_types,
                                 std::shared_ptr<Statement>& statement);
+  // The same for a statement that the profile has. Fails with 0A000 if its columns have changed since.
+  [[nodiscard]] Failure prepare(const StatementDefinition& definition, std::shared_ptr<Statement>& statement);
   // Before its types or columns are shown. It may be left from a Parse whose confirmation failed.
   void depend_on(const Statement& statement);
   // Copies the parameters, of which there must be as many as the statement has. A query takes its snapshot.
@@ -109,10 +110,14 @@ class Session {
   // For an error that arose outside the session, such as a malformed message.
   void fail();
   // After a failed confirm(), once no statement is running. The client will take all since the last confirm()
-  // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction fails, settings go back, and
-  // currval is undefined. Nothing that the session saw meanwhile is left, so it need not wait for that any
+  // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction fails, the profile goes back,
+  // and currval is undefined. Nothing that the session saw meanwhile is left, so it need not wait for that any
   // more.
   void disown_unconfirmed();
+  ProfileHistory& profiles();
+  // Outside a transaction, or in one that has failed for good. The profile may be that of another session of
+  // the same user. No advisory lock is taken for it.
+  void adopt(const SessionProfile& profile);
   bool has_unanswered_reset() const;  // A DISCARD ALL since the last confirm() that succeeded.
 
   // Call it whenever bytes have come from the client, before any statement among them runs.
@@ -172,6 +177,9 @@ class Session {
  private:
   template <typename Action>
   Failure guarded(Action action);
+  Failure prepare_with(std::string_view text, bool has_parameter_types,
+                       absl::FunctionRef<std::shared_ptr<Statement>()> make,
+                       std::shared_ptr<Statement>& statement);
   // For Bind and Execute, either of which may wait.
   void begin_step_of(const Statement& statement);
   void note_answer();

@@ -39,6 +39,13 @@ class Statement : public std::enable_shared_from_this<Statement> {
   LogPosition schema_position() const { return schema_position_; }
   // Nothing unless the plan has such literals.
   const std::optional<LiteralTime>& literal_time() const { return literal_time_; }
+  // For the session's profile.
+  std::shared_ptr<const StatementDefinition> definition() const {
+    if (plan_->definition && !literal_time_) return plan_->definition;
+    StatementDefinition own = plan_->define();
+    own.literal_time = literal_time_;
+    return std::make_shared<const StatementDefinition>(std::move(own));
+  }
   // See memory_waiver.h.
   bool has_memory_waiver() const {
     return plan_->frees_memory && plan_->parameter_types.empty() && text().size() <= max_waived_text_bytes;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "sql/types/encoding.h"
 #include "sql/types/error.h"
 #include "sql/types/interrupts.h"
@@ -188,15 +189,16 @@ std::optional<std::string_view> Settings::latest(const Assignments& list, const 
   return found == list.rend() ? std::nullopt : std::optional<std::string_view>(found->value);
 }
 
-void Settings::keep_changes() {
+bool Settings::keep_changes() {
+  const bool has_lasting_change = !std::ranges::all_of(changes_, &Assignment::local);
   for (Assignment& change : changes_) {
     if (change.local) continue;
-    if (!confirmed_) confirmed_ = committed_;
     std::erase_if(committed_, [&](const Assignment& old) { return old.parameter == change.parameter; });
     if (!change.is_reset) committed_.push_back(std::move(change));
   }
   changes_.clear();
   refresh();
+  return has_lasting_change;
 }
 
 void Settings::rollback_to(Mark mark) {
@@ -208,9 +210,17 @@ void Settings::rollback_to(Mark mark) {
   is_fresh ? void(++version_) : refresh();
 }
 
-void Settings::revert_to_confirmed() {
-  if (!confirmed_) return;
-  committed_ = *std::exchange(confirmed_, std::nullopt);
+SettingDefaults Settings::committed() const {
+  SettingDefaults values;
+  values.reserve(committed_.size());
+  for (const Assignment& one : committed_) values.push_back({std::string(one.parameter->name), one.value});
+  return values;
+}
+
+void Settings::restore(const SettingDefaults& committed) {
+  CHECK(changes_.empty());
+  committed_.clear();
+  for (const auto& [name, value] : committed) committed_.push_back({&parameter_to_set(name), value});
   refresh();
 }
 

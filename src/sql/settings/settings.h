@@ -95,15 +95,15 @@ class Settings {
   void set_server_defaults(const SettingDefaults& defaults);
   void set_user_defaults(const SettingDefaults& defaults);
 
-  void commit() {
-    if (!changes_.empty()) keep_changes();
-  }
+  // True if some change outlasts the transaction.
+  bool commit() { return !changes_.empty() && keep_changes(); }
   void rollback() { rollback_to(Mark{0}); }
   Mark mark() const { return Mark{changes_.size()}; }
   void rollback_to(Mark mark);
-  // A commit can be taken back until the client has been told of it.
-  void confirm() { confirmed_.reset(); }
-  void revert_to_confirmed();
+  // What committed transactions have set, for the session's profile. Another session's will do as well, since
+  // each value was checked when it was set.
+  SettingDefaults committed() const;
+  void restore(const SettingDefaults& committed);
 
   // Null if there is none. One of the application's exists once the session has given it a value.
   const Parameter* find(std::string_view name) const;
@@ -133,7 +133,7 @@ class Settings {
   std::string_view committed_value_of(const Parameter& parameter) const;
   std::string checked(const Parameter& parameter, std::string_view value) const;
   bool is_superuser() const { return user_.is_superuser && current_user() == user_.name; }
-  void keep_changes();
+  bool keep_changes();
   void refresh();
 
   User user_;
@@ -144,7 +144,6 @@ class Settings {
   Assignments initial_;
   Assignments committed_;
   Assignments changes_;
-  std::optional<Assignments> confirmed_;  // What committed_ was, if it has changed since confirm().
   uint64_t version_ = 0;
   uint64_t role_version_ = 0;
 

@@ -4,6 +4,14 @@
 #include "sql/catalog/engine_errors.h"
 
 namespace spillway::sql {
+namespace {
+
+uint64_t count_in(const SessionProfile::LockCounts& counts, const AdvisoryLock& lock) {
+  const uint64_t* const count = counts.find(lock);
+  return count == nullptr ? 0 : *count;
+}
+
+}  // namespace
 
 bool AdvisoryHolds::lock(const AdvisoryLock& lock, Scope scope, LockWait wait) {
   if (holds_.size() >= max_locks && !holds_.contains(lock)) {
@@ -17,50 +25,49 @@ bool AdvisoryHolds::lock(const AdvisoryLock& lock, Scope scope, LockWait wait) {
   // The last holder's commit may not be durable yet. The client must find it all the same, on any connection.
   transaction_.depend_on(transaction_.visible_position());
   if (scope == Scope::session) {
-    set_count(hold, hold->second.by_session + 1);
-  } else if (!std::exchange(hold->second.by_transaction, true)) {
+    set_count(hold, count_of(lock) + 1);
+  } else if (!std::exchange(hold->second, true)) {
     of_transaction_.push_back(hold);
   }
   return true;
 }
 
 bool AdvisoryHolds::unlock(const AdvisoryLock& lock) {
-  const auto hold = holds_.find(lock);
-  if (hold == holds_.end() || hold->second.by_session == 0) return false;
-  set_count(hold, hold->second.by_session - 1);
-  return true;
+  const uint64_t count = count_of(lock);
+  if (count > 0) set_count(holds_.find(lock), count - 1);
+  return count > 0;
 }
 
-void AdvisoryHolds::unlock_all() {
-  for (auto hold = holds_.begin(); hold != holds_.end();) set_count(hold++, 0);
-}
-
-void AdvisoryHolds::release_unconfirmed() {
-  for (const auto& [lock, count] : std::exchange(confirmed_, {})) {
-    const auto hold = holds_.find(lock);
-    if (hold == holds_.end() || hold->second.by_session <= count) continue;
-    hold->second.by_session = count;
-    release_if_unused(hold);
+void AdvisoryHolds::release_beyond(const SessionProfile::LockCounts& limits) {
+  for (auto next = holds_.begin(); next != holds_.end();) {
+    const auto hold = next++;
+    if (const uint64_t limit = count_in(limits, hold->first); count_of(hold->first) > limit)
+      set_count(hold, limit);
   }
+}
+
+uint64_t AdvisoryHolds::count_of(const AdvisoryLock& lock) const {
+  return count_in(profiles_.present().advisory_locks, lock);
 }
 
 void AdvisoryHolds::set_count(Holds::iterator hold, uint64_t by_session) {
   const auto refusal = MemoryRefusal::forbidden();
-  const auto confirmed = confirmed_.try_emplace(hold->first, hold->second.by_session).first;
-  if (confirmed->second == by_session) confirmed_.erase(confirmed);
-  hold->second.by_session = by_session;
+  profiles_.change([&](SessionProfile& next) {
+    by_session == 0 ? next.advisory_locks.erase(hold->first)
+                    : next.advisory_locks.set(hold->first, by_session);
+  });
   release_if_unused(hold);
 }
 
 void AdvisoryHolds::release_latest() {
   const Holds::iterator hold = of_transaction_.back();
   of_transaction_.pop_back();
-  hold->second.by_transaction = false;
+  hold->second = false;
   release_if_unused(hold);
 }
 
 void AdvisoryHolds::release_if_unused(Holds::iterator hold) {
-  if (hold->second.by_session > 0 || hold->second.by_transaction) return;
+  if (hold->second || count_of(hold->first) > 0) return;
   transaction_.unlock_advisory(hold->first);
   holds_.erase(hold);
 }

@@ -4,12 +4,14 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "spillway/keys.h"
 #include "sql/types/error.h"
@@ -33,6 +35,17 @@ struct ResultColumn {
   uint32_t element_domain = 0;
   bool has_c_collation = false;
 };
+
+using ResultColumns = std::optional<std::vector<ResultColumn>>;  // Absent if it returns no rows.
+
+// Whether a client that was told of the one reads rows of the other rightly. Types are not enough: when
+// (debit, credit) becomes (credit, fee), it would take the credit for the debit.
+inline bool same_columns(const ResultColumns& left, const ResultColumns& right) {
+  if (!left || !right) return !left && !right;
+  return std::ranges::equal(*left, *right, [](const ResultColumn& one, const ResultColumn& other) {
+    return one.type == other.type && one.name == other.name;
+  });
+}
 
 // What must be confirmed before a reply may reach the client.
 enum class Dependency : uint8_t {
@@ -67,7 +80,7 @@ class Client : public RowSink {
 
   virtual void notice(NoticeLevel level, const SqlError& notice) = 0;
 
-  // For DEALLOCATE and DISCARD. An empty name means all. False if there is no such statement.
+  // For DEALLOCATE and DISCARD, about the statements of the protocol. An empty name means all. False if there is no such statement.
   virtual bool deallocate(std::string_view statement_name) = 0;
 
   // Whether a portal that Bind has made is live. Portals and cursors share their names.

@@ -69,7 +69,7 @@ void Notifier::request(Verb verb, std::string_view channel, std::string_view pay
   if (verb == Verb::notify) distinct_.emplace(added.channel, added.payload);
 }
 
-void Notifier::keep_first(size_t count) {
+void Notifier::roll_back_to(Mark count) {
   for (; requests_.size() > count; requests_.pop_back()) {
     if (const Request& last = requests_.back(); last.verb == Verb::notify)
       distinct_.erase({last.channel, last.payload});

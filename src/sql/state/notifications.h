@@ -20,6 +20,7 @@
 #include "base/memory_account.h"
 #include "spillway/transaction.h"
 #include "sql/catalog/object.h"
+#include "sql/types/transaction_end.h"
 
 namespace spillway::sql {
 
@@ -90,7 +91,10 @@ class Notifier {
   // It takes effect if the transaction commits. To unlisten, an empty channel stands for all.
   void request(Verb verb, std::string_view channel, std::string_view payload = {});
   size_t requests() const { return requests_.size(); }
-  void keep_first(size_t count);
+  using Mark = size_t;
+  Mark mark() const { return requests(); }
+  void roll_back_to(Mark count);
+  void end(TransactionEnd /*how*/) { roll_back_to(0); }
   // It uses up the requests. Gives the position that the session must see from now on. After a LISTEN, that
   // covers each commit of which it will not hear.
   LogPosition publish(LogPosition commit);

@@ -6,6 +6,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/executor/workspace.h"
 #include "sql/planner/table_rules.h"
+#include "sql/statements/prepare.h"
 
 namespace spillway::sql {
 namespace {
@@ -21,9 +22,8 @@ void discard_all(Execution& execution) {
   for (const std::string_view name : {"session_authorization", "role"})
     execution.settings().set(name, std::nullopt, /*local=*/false);
   execution.settings().reset_all();
-  execution.client().deallocate({});
+  deallocate(execution.session(), {});
   execution.session().cursors.close_all();
-  execution.session().prepared_queries.clear();
   if (Notifier* notifier = execution.session().block.notifier())
     notifier->request(Notifier::Verb::unlisten, {});
   execution.session().block.advisory_locks().unlock_all();
@@ -55,18 +55,7 @@ std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& 
 std::unique_ptr<Command> plan_deallocate(const ast::DeallocateStmt& statement) {
   const std::string_view name = statement.name;
   return make_action(name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", [name](Execution& execution) {
-    auto& queries = execution.session().prepared_queries;
-    auto& confirmed = execution.session().confirmed_queries;
-    execution.session().block.note_preparation();
-    if (name.empty()) {
-      confirmed.merge(queries);
-      queries.clear();
-    } else if (auto query = queries.extract(std::string(name))) {
-      const auto former = confirmed.insert(std::move(query)).position;
-      if (former->second == nullptr) confirmed.erase(former);
-      return;
-    }
-    if (execution.client().deallocate(name) || name.empty()) return;
+    if (deallocate(execution.session(), name)) return;
     fail(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
   });
 }

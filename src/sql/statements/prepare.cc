@@ -8,6 +8,15 @@
 
 namespace spillway::sql {
 
+namespace {
+
+void require_same_columns(const Plan& plan, const StatementDefinition& definition) {
+  if (!same_columns(plan.command->columns(), definition.columns))
+    fail(sqlstate::feature_not_supported, "cached plan must not change result type");
+}
+
+}  // namespace
+
 struct PreparedQuery {
   const Plan& current_plan(SessionState& session) {
     if (session.is_current(*plan)) return *plan;
@@ -15,13 +24,13 @@ struct PreparedQuery {
     const bool keeps_literals = plan->keeps_literals(*session.catalog.schema(), session.search_path());
     if (keeps_literals) parameters.enum_literals = plan->enum_literals;
     std::shared_ptr<const Plan> fresh = make_plan(session, tree, statement, parameters);
-    if (!same_columns(fresh->command->columns(), plan->command->columns()))
-      fail(sqlstate::feature_not_supported, "cached plan must not change result type");
+    require_same_columns(*fresh, *definition);
     plan = std::move(fresh);
     if (!keeps_literals) literal_time = session.time().for_literals();
     return *plan;
   }
 
+  std::shared_ptr<const StatementDefinition> definition;
   std::shared_ptr<const ParseTree> tree;
   const ast::Stmt* statement;
   std::shared_ptr<const Plan> plan;
@@ -55,15 +64,34 @@ class ExecutePrepared final : public Command {
   const std::vector<const Expression*> arguments_;
 };
 
+// The session has no plan for it yet if a refusal has brought it back.
+const std::shared_ptr<PreparedQuery>& prepared_query(SessionState& session, std::string_view name) {
+  const auto* const found = session.profiles.present().prepared.find(name);
+  if (found == nullptr)
+    fail(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
+  const std::shared_ptr<const StatementDefinition> definition = *found;
+  const auto known = session.prepared_queries.find(name);
+  if (known != session.prepared_queries.end() && known->second->definition == definition)
+    return known->second;
+
+  const auto tree = std::make_shared<const ParseTree>(definition->text);
+  const ast::Stmt* const statement = tree->statements().front().as<ast::PrepareStmt>()->statement;
+  const std::shared_ptr<const Plan> plan =
+      make_plan(session, tree, statement, {.types = definition->parameter_types});
+  require_same_columns(*plan, *definition);
+  return session.prepared_queries[std::string(name)] = std::make_shared<PreparedQuery>(
+             PreparedQuery{definition, tree, statement, plan, *definition->literal_time});
+}
+
 }  // namespace
 
 std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
   return make_action("PREPARE", [&statement](Execution& execution) {
     SessionState& session = execution.session();
-    if (session.prepared_queries.contains(statement.name))
+    if (session.profiles.present().prepared.contains(statement.name))
       fail(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
            statement.name);
-    if (session.prepared_queries.size() >= max_prepared_queries)
+    if (session.profiles.present().prepared.size() >= max_prepared_queries)
       fail(sqlstate::program_limit_exceeded, "a session may PREPARE at most {} statements",
            max_prepared_queries);
     ParameterTypes parameters;
@@ -74,23 +102,22 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
       parameters.declare(parameters.types.size(), {declared.type, static_cast<uint32_t>(declared.domain)});
     }
     const std::shared_ptr<const ParseTree>& tree = execution.plan().parse_tree;
-    session.confirmed_queries.emplace(statement.name, nullptr);
-    session.block.note_preparation();
-    session.prepared_queries.emplace(
-        statement.name,
-        std::make_shared<PreparedQuery>(PreparedQuery{
-            tree, statement.statement, make_plan(session, tree, statement.statement, parameters),
-            session.time().for_literals()}));
+    const std::shared_ptr<const Plan> plan = make_plan(session, tree, statement.statement, parameters);
+    const LiteralTime time = session.time().for_literals();
+    const auto definition = std::make_shared<const StatementDefinition>(StatementDefinition{
+        execution.plan().text, plan->declared_parameter_types(), plan->command->columns(), time});
+    const std::string name(statement.name);
+    session.prepared_queries[name] =
+        std::make_shared<PreparedQuery>(PreparedQuery{definition, tree, statement.statement, plan, time});
+    session.profiles.change([&](SessionProfile& next) { next.prepared.set(name, definition); });
   });
 }
 
 std::unique_ptr<Command> plan_execute(const ast::ExecuteStmt& statement, Planner& planner,
                                       SessionState& session) {
   planner.plan().is_reusable = false;
-  const auto found = session.prepared_queries.find(statement.name);
-  if (found == session.prepared_queries.end())
-    fail(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", statement.name);
-  const std::vector<Type>& types = found->second->plan->parameter_types;
+  const std::shared_ptr<PreparedQuery> query = prepared_query(session, statement.name);
+  const std::vector<Type>& types = query->plan->parameter_types;
   if (statement.arguments.size() != types.size())
     fail(sqlstate::syntax_error, R"(wrong number of parameters for prepared statement "{}")", statement.name);
   const Names none;
@@ -101,7 +128,21 @@ std::unique_ptr<Command> plan_execute(const ast::ExecuteStmt& statement, Planner
         planner.binder().assign(argument, types[arguments.size()], fmt::format("${}", arguments.size() + 1)));
   }
   reject(!planner.plan().subqueries.empty(), "a subquery in a parameter of EXECUTE");
-  return std::make_unique<ExecutePrepared>(found->second, std::move(arguments));
+  return std::make_unique<ExecutePrepared>(query, std::move(arguments));
+}
+
+bool deallocate(SessionState& session, std::string_view name) {
+  const SessionProfile::Statements& prepared = session.profiles.present().prepared;
+  if (prepared.contains(name)) {
+    session.prepared_queries.erase(std::string(name));
+    session.profiles.change([&](SessionProfile& next) { next.prepared.erase(name); });
+    return true;
+  }
+  if (name.empty() && !prepared.empty()) {
+    session.prepared_queries.clear();
+    session.profiles.change([](SessionProfile& next) { next.prepared = {}; });
+  }
+  return session.client.deallocate(name) || name.empty();
 }
 
 }  // namespace spillway::sql

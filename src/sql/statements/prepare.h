@@ -11,5 +11,7 @@ namespace spillway::sql {
 std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement);
 std::unique_ptr<Command> plan_execute(const ast::ExecuteStmt& statement, Planner& planner,
                                       SessionState& session);
+// A statement of either kind, or all if the name is empty. False if no statement has the name.
+bool deallocate(SessionState& session, std::string_view name);
 
 }  // namespace spillway::sql

@@ -243,7 +243,7 @@ class AuditedCommand final : public Command {
 
   Completion run(Execution& execution, RowSink& rows) const override {
     AuditedChanges& changes = execution.session().block.audited_changes();
-    const size_t place = changes.size();
+    const size_t place = changes.mark();
     changes.begin(execution.session().activity, execution.settings().current_user(), execution.plan().text);
     try {
       execution.session().rights.authority_to("change definitions or rights");

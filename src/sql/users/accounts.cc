@@ -86,7 +86,7 @@ std::optional<Role> lock_account(SessionState& session, std::string_view name) {
   require_stored_role(name);
   const User& user = session.settings.user();
   if (!user.is_administrator()) {
-    session.block.claim_account(user.name);
+    session.block.revoked_users().claim_account(user.name);
     if (session.catalog.catalog().revocations().is_pending(user.name))
       fail(sqlstate::lock_not_available, R"(the administrator is changing the rights of user "{}")",
            user.name);

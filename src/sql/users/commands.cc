@@ -126,7 +126,7 @@ void alter_role(const ast::AlterRoleStmt& statement, Execution& execution) {
   set_attributes(role, statement.options, execution.time());
   put_account(session, role, Revokes::yes);
   if (role.password != before->password) session.rights.note_new_password(role);
-  if (ends_sessions(*before, role)) session.block.note_revocation(role.name);
+  if (ends_sessions(*before, role)) session.block.revoked_users().add(role.name);
 }
 
 void require_nothing_left_to(const std::string& role, SessionState& session) {
@@ -176,7 +176,7 @@ void drop_roles(const ast::DropRoleStmt& statement, Execution& execution) {
     remove_all_members(name, session);
     erase_account(session, name);
     or_fail(erase_defaults_of_user(session.transaction, name));
-    session.block.note_revocation(name);
+    session.block.revoked_users().add(name);
   }
 }
 

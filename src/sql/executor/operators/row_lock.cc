@@ -153,7 +153,7 @@ RowLockMode RowLock::mode_for(Execution& execution, Bytes key, const std::string
 RowLock::Found RowLock::hold_key(Execution& execution, Bytes key, std::string& buffer) const {
   TransactionBlock& block = execution.session().block;
   RowShares& shares = block.row_shares();
-  const size_t earlier_holds = shares.size();
+  const RowShares::Mark earlier_holds = shares.mark();
   while (RowShares::Holder holder = shares.try_acquire(*slots_.table, key, mode_)) {
     if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
   }

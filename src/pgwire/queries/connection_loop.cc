@@ -1,0 +1,138 @@
+#include "pgwire/queries/connection_loop.h"
+
+#include "base/preload.h"
+#include "pgwire/wire/failures.h"
+
+namespace spillway::pgwire {
+
+// What a connection takes that has prepared a few statements and posts payments.
+constexpr size_t promised_bytes = 20 * KiB;
+constexpr size_t crowded_bytes = static_cast<size_t>(MemoryNeed::spillable);
+constexpr io::Duration long_time_in_line = std::chrono::milliseconds(250);
+
+// It waits on its own stack, of which it keeps a page or two, and works on a borrowed one.
+void ConnectionLoop::run(io::StackPool& stacks) {
+  connection_.greet();
+  own_stack_.resize(io::shrink_own_stack());
+  reserve_headroom();
+  for (Status received;; received = receive()) {
+    const auto work = [&] {
+      note_arrival(received);
+      while (connection_.serve_request()) {
+      }
+      if (!connection_.has_ended()) become_idle();
+    };
+    if (!stacks.try_run(work)) work_on_own_stack(work);
+    if (connection_.has_ended()) break;
+  }
+  connection_.say_farewell();
+  if (session_.has_temporary_tables()) work_on_own_stack([this] { session_.close(); });
+}
+
+// Not inlined, or the frame that waits would grow by all that a request needs.
+[[gnu::noinline]] void ConnectionLoop::work_on_own_stack(absl::FunctionRef<void()> work) {
+  const bool had_headroom = headroom_.bytes() > 0;
+  headroom_.resize(0);  // This is a use of what it was promised.
+  own_stack_.resize(io::widen_own_stack());
+  work();
+  own_stack_.resize(io::shrink_own_stack());
+  if (had_headroom) reserve_headroom();
+}
+
+// Otherwise a storm of logins would fill the memory with connections that have yet to prepare anything (N4).
+void ConnectionLoop::reserve_headroom() {
+  MemoryAccount* const account = MemoryContext::current().account;
+  if (account == nullptr) return;
+  const size_t used_bytes = account->used_bytes() - headroom_.bytes() - link_.unseen_bytes();
+  const size_t headroom_bytes = promised_bytes - std::min(promised_bytes, used_bytes);
+  if (headroom_bytes == headroom_.bytes()) return;
+  headroom_.resize(headroom_bytes);
+  account->settle();
+  account->is_overdrawn(0);  // From now on only growth counts.
+}
+
+void ConnectionLoop::become_idle() {
+  if (session_.status() == sql::TransactionStatus::idle) pass_.reset();
+  if (pass_) pass_->set_waits_for_client(true);
+  if (link_.inbox().unread().empty()) session_.end_request();
+  work_.reset();
+  if (!session_.is_in_transaction() && MemoryAccount::bytes_of_process() > crowded_bytes) [[unlikely]] {
+    connection_.release_buffers();
+  }
+  if (headroom_.bytes() > 0) reserve_headroom();
+}
+
+Status ConnectionLoop::receive() {
+  const std::chrono::milliseconds patience = connection_.patience();
+  const bool begins_transaction = session_.status() == sql::TransactionStatus::idle;
+  const io::Deadline deadline = connection_.is_acknowledging()
+                                    ? io::recent_time() + AcknowledgementQueue::patience
+                                : patience.count() == 0 ? io::no_deadline
+                                                        : io::after(patience);
+  RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline) : deadline));
+  session_.begin_request();
+  // An open transaction never queues, since it may have locks for which those inside are waiting.
+  if (begins_transaction) await_turn();
+  if (pass_) pass_->set_waits_for_client(false);
+  connection_.preload();
+  // A pipeline needs the rest only after its pages have come.
+  if (link_.inbox().unread().starts_with('B')) {
+    session_.preload_for_fetch();
+  } else {
+    session_.preload();
+  }
+  // Under overload many clients give up, and their work would keep the others waiting until those give up
+  // too.
+  if (begins_transaction && pass_->time_in_line() > long_time_in_line && has_given_up()) [[unlikely]] {
+    return error(Code::unavailable, "the client has gone");
+  }
+  return {};
+}
+
+void ConnectionLoop::await_turn() {
+  const std::chrono::milliseconds timeout = connection_.settings().limits().timeout;
+  pass_.emplace(turnstile_, timeout, [this] {
+    return session_.activity().has_cancel_request() || session_.activity().is_terminated();
+  });
+  if (timeout.count() > 0) session_.note_time_in_line(pass_->time_in_line());
+}
+
+// A listener looks for itself, so that no commit has to wake anybody.
+io::Deadline ConnectionLoop::next_look_for_notifications(io::Deadline end_of_patience) {
+  constexpr auto interval = std::chrono::milliseconds(10);
+  if (session_.is_in_transaction()) return end_of_patience;
+  if (!listens_until_) listens_until_ = end_of_patience;
+  return std::min(*listens_until_, io::after(interval));
+}
+
+// One that has said goodbye after its statements expects them to run.
+bool ConnectionLoop::has_given_up() {
+  constexpr Bytes terminate("X\0\0\0\4", 5);
+  return link_.has_gone() && !link_.inbox().unread().ends_with(terminate);
+}
+
+void ConnectionLoop::note_arrival(const Status& received) {
+  const bool was_acknowledging = connection_.is_acknowledging();
+  if (was_acknowledging) connection_.finish_acknowledging();
+  if (session_.activity().is_terminated()) [[unlikely]] {
+    connection_.end(std::make_unique<sql::SqlError>(sql::termination_error()));
+  } else if (received.ok()) {
+    work_.emplace([this] {
+      preload_object(*this);
+      connection_.preload();
+      session_.preload();
+    });
+    listens_until_.reset();
+    connection_.note_arrival();
+  } else if (!received.is(Code::timed_out)) {
+    connection_.end(link_failure(received));
+  } else if (was_acknowledging) {
+    return;  // The deadline was that of AQ2.
+  } else if (listens_until_ && io::now() < *listens_until_) {
+    connection_.send_notifications();
+  } else {
+    connection_.note_silence();
+  }
+}
+
+}  // namespace spillway::pgwire

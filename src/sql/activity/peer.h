@@ -1,0 +1,22 @@
+// Peer is what a session needs of the way to its client, apart from the messages. Any thread may call it, and
+// no call waits.
+#pragma once
+
+#include "io/network.h"
+
+namespace spillway::sql {
+
+class Peer {
+ public:
+  virtual ~Peer() = default;
+
+  virtual io::Address address() const = 0;
+  // Whether the client has closed its end, or is known to be dead, even if some of its bytes are still unread.
+  virtual bool has_gone() const = 0;
+  // Ends a wait for the client's next message, and keeps later ones from waiting. Replies go on.
+  virtual void stop_listening() = 0;
+  // The same for replies too. What has been sent is still delivered.
+  virtual void hang_up() = 0;
+};
+
+}  // namespace spillway::sql

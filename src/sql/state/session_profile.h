@@ -1,0 +1,68 @@
+// SessionProfile is what a client has told its session to keep from one transaction to the next
+// (journal/session-profile.md).
+//   SP1. It is immutable. A change makes a new one, which shares all that it leaves alone. So the state as of
+//        any request is one pointer, and a request that changes nothing, as a payment, costs nothing.
+//   SP2. It holds only values, and no plan, schema or part of a session. So sessions may share one, and it
+//        means the same on another node. A session's plans and typed settings are caches of it.
+// The user, the database and the startup message never change, and are not in it. Nor is currval, which every
+// INSERT into a serial column changes, and which a refusal leaves undefined.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "spillway/locks.h"
+#include "sql/settings/settings.h"
+#include "sql/state/client.h"
+#include "sql/types/persistent_map.h"
+#include "sql/types/time_zone.h"
+
+namespace spillway::sql {
+
+// All that it takes to prepare a statement again, and to tell whether it still gives what its client expects.
+struct StatementDefinition {
+  std::string text;
+  std::vector<Type> parameter_types;
+  ResultColumns columns;
+  std::optional<LiteralTime> literal_time = {};  // For literals such as 'today'.
+};
+
+struct SessionProfile {
+  using Statements = PersistentMap<std::string, std::shared_ptr<const StatementDefinition>>;
+  using LockCounts = PersistentMap<AdvisoryLock, uint64_t>;
+
+  // What committed transactions have set, the role included. Null at first.
+  std::shared_ptr<const SettingDefaults> settings;
+  Statements parsed;          // The named statements of the protocol.
+  Statements prepared;        // Those of PREPARE. Their text is that of the whole PREPARE.
+  LockCounts advisory_locks;  // How often the session has taken each, apart from its transaction.
+};
+
+// A session's present profile, and the one of which its client has heard. When the log cannot confirm a
+// reply, the session goes back to the latter.
+class ProfileHistory {
+ public:
+  using Pointer = std::shared_ptr<const SessionProfile>;
+
+  const SessionProfile& present() const { return *present_; }
+  const SessionProfile& answered() const { return *answered_; }
+  const Pointer& shared() const { return present_; }
+
+  // `edit` is given a copy of the present one, which then takes its place.
+  void change(auto&& edit) {
+    auto next = std::make_shared<SessionProfile>(*present_);
+    edit(*next);
+    present_ = std::move(next);
+  }
+  void note_answer() {
+    if (answered_ != present_) answered_ = present_;
+  }
+
+ private:
+  Pointer present_ = std::make_shared<const SessionProfile>();
+  Pointer answered_ = present_;
+};
+
+}  // namespace spillway::sql
