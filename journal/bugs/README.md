@@ -671,6 +671,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The simulation called a true 23505 wrong, because the server stopped just after it](simulation-fair-error-before-a-stop.md) |
 |  | [The simulation demanded steady service of a primary that had to give way](simulation-service-of-a-doomed-primary.md) |
 |  | [A crowd of waiting TRUNCATEs stopped the whole primary](txn-a-crowd-in-the-deadlock-search.md) |
+|  | [A crowd of 10,000 connections got 53200 now and then](memory-a-crowd-at-the-ceiling.md) |
 |  | [Schema changes that gave up in front of waiting readers stopped the whole primary](txn-readers-behind-a-queue.md) |
 |  | [A restored cluster lists the old nodes if a database directory comes from `8dac77e`](roster-without-an-id.md) |
 |  | [`status` could not show which nodes had been upgraded](status-one-version-for-all.md) |

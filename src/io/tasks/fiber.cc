@@ -25,15 +25,21 @@ constexpr bool thread_sanitizer = __has_feature(thread_sanitizer);
 constexpr size_t stack_page_bytes = 4 * KiB;
 
 // If all stacks began at a page boundary, their hottest frames would share a few cache sets.
-size_t stagger(const char* bottom) {
-  return reinterpret_cast<uintptr_t>(bottom) / 4096 % 61 * cache_line_bytes;
+size_t stagger(const char* bottom, size_t offsets = 61) {
+  return reinterpret_cast<uintptr_t>(bottom) / 4096 % offsets * cache_line_bytes;
 }
+
+// Each of 10,000 connections waits on a large stack, with some 6 KiB of frames. If those began anywhere in a
+// page, half of the connections would keep a third page, and the crowd would not fit into its memory.
+constexpr size_t offsets_of_a_large_stack = 17;
 
 }  // namespace
 
 Fiber::Fiber(TaskFunction function, StackSize stack_size)
     : stack_(stack_size), function_(std::move(function)) {
-  const size_t bytes = stack_.bytes() - stagger(stack_.bottom());
+  const size_t offset = stack_size == StackSize::large ? stagger(stack_.bottom(), offsets_of_a_large_stack)
+                                                       : stagger(stack_.bottom());
+  const size_t bytes = stack_.bytes() - offset;
   other_side_ = make_fcontext(stack_.bottom() + bytes, bytes, enter);
 }
 

@@ -21,7 +21,7 @@ constexpr uint64_t steps_of_a_short_transaction = 4;
 Workspace& WriteSet::workspace() {
   if (workspace_ == nullptr) {
     workspace_ = Workspace::borrow();
-    // Once and for all, so that the next transactions need not touch the account.
+    // It stays until release_buffers(), so that the next transactions need not touch the account.
     if (workspace_charge_.bytes() == 0) workspace_charge_.resize(sizeof(Workspace));
   }
   return *workspace_;
@@ -167,6 +167,7 @@ void WriteSet::clear() {
 void WriteSet::release_buffers() {
   CHECK(workspace_ == nullptr);
   memory_.release();
+  workspace_charge_.resize(0);  // Or 10,000 connections would pay for the few hundred that are lent.
 }
 
 void WriteSet::free_memory() {
