@@ -49,11 +49,9 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   if (!has_memory_to_decode(body)) return std::make_unique<sql::SqlError>(sql::out_of_memory_error());
   ParseRequest request;
   if (!request.decode(body)) return malformed("Parse");
-  if (prepared_.definition(request.statement) != nullptr) {
-    return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
-                   request.statement);
-  }
-  prepared_.close_statement(request.statement);
+  // As in PostgreSQL, any other error comes before that of the name.
+  const bool is_taken = prepared_.definition(request.statement) != nullptr;
+  if (!is_taken) prepared_.close_statement(request.statement);
 
   ParameterTypes types;
   if (const std::optional<uint32_t> oid = request.resolve_types(types)) {
@@ -65,6 +63,10 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   }
   std::shared_ptr<sql::Statement> statement;
   if (sql::Failure failed = session_.prepare(request.text, types, statement)) return failed;
+  if (is_taken) {
+    return failure(sqlstate::duplicate_prepared_statement, R"(prepared statement "{}" already exists)",
+                   request.statement);
+  }
   if (!request.statement.empty()) {
     if (sql::Failure refusal = check_room_for_a_name(prepared_, *statement)) return refusal;
   }
@@ -138,6 +140,9 @@ sql::Failure ExtendedQuery::describe_statement(std::string_view name) {
   const std::shared_ptr<sql::Statement>* statement = nullptr;
   if (sql::Failure failed = find_statement(name, statement)) return failed;
   session_.depend_on(**statement);
+  if ((*statement)->columns() && session_.status() == sql::TransactionStatus::failed)
+    return failure(sqlstate::in_failed_sql_transaction,
+                   "current transaction is aborted, commands ignored until end of transaction block");
   responder_.reply(Dependency::log).parameter_description((*statement)->plan().declared_parameter_types());
   responder_.describe_rows((*statement)->columns(), {});
   return nullptr;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/check.h"
 #include "base/long_strings.h"
 #include "base/memory_account.h"
 #include "io/tasks/task.h"
@@ -111,9 +112,9 @@ void Responder::send_commit_error(sql::Failure error) {
 }
 
 void Responder::send_ready() {
+  const bool notifies = session_->may_have_notifications() && write_notifications();
   const bool settings_changed = settings_.version() != reported_version_;
   if (settings_changed) report_settings();
-  const bool notifies = session_->may_have_notifications() && write_notifications();
   reply(Dependency::none).ready_for_query(session_->status());
   if (sql::Failure refusal = flush(Moment::end_of_round_trip)) {
     if (notifies) return end(std::move(refusal));  // They were dropped with the rest (NO3).
