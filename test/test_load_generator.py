@@ -121,12 +121,12 @@ def test_it_sends_the_statements_of_the_yardstick_in_their_shares(postgres):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("fault, tls", [(signal.SIGKILL, True), (signal.SIGSTOP, None)])
-def test_it_goes_on_through_a_failover_and_counts_the_wait(start_cluster, fault, tls):
+@pytest.mark.parametrize("fault, tls, depth", [(signal.SIGKILL, True, 1), (signal.SIGSTOP, None, 1), (signal.SIGSTOP, True, 8)])
+def test_it_goes_on_through_a_failover_and_counts_the_wait(start_cluster, fault, tls, depth):
     cluster = start_cluster(tls=tls)
     yardstick("load", cluster.dsn)
     first, loaded = cluster.primary()["name"], cluster.counters()["commits"]
-    with generator(cluster.dsn, rate=500, clients=100, seconds=8, timeout_ms=1000) as process:
+    with generator(cluster.dsn, rate=500, clients=100 // depth, depth=depth, seconds=8, timeout_ms=1000) as process:
         eventually(lambda: cluster.counters()["commits"] > loaded + 50)
         cluster.signal(first, fault)
         result = outcome(process)
@@ -158,6 +158,28 @@ def test_it_goes_on_if_it_then_loses_the_connection_at_the_rollback(postgres):
     with tampering(postgres, reply=lambda answered: b"" if b"ROLLBACK" in answered else lose_commits(answered)) as dsn:
         result = run(dsn, timeout_ms=60_000)
     assert (result["exit"], result["already_posted"]) == (0, 3), result
+
+
+def test_with_a_depth_it_sends_so_many_before_the_first_reply(postgres):
+    syncs = []
+
+    def count(sent):
+        syncs.append(sent.count(b"S\0\0\0\4"))
+        return sent
+
+    with tampering(postgres, request=count) as dsn, generator(dsn, clients=1, depth=20):
+        eventually(lambda: max(syncs, default=0) > 1)
+    assert max(syncs) == 20
+
+
+@pytest.mark.parametrize("flags", [{}, {"rate": 2000}])
+def test_with_a_depth_it_sends_again_what_a_failed_payment_has_taken_with_it(postgres, flags):
+    with psycopg.connect(postgres.dsn) as connection:
+        connection.execute("""CREATE OR REPLACE FUNCTION hiccup() RETURNS trigger LANGUAGE plpgsql AS $$
+                              BEGIN IF random() < 0.05 THEN RAISE serialization_failure; END IF; RETURN NEW; END $$;
+                              CREATE TRIGGER hiccup BEFORE UPDATE ON merchant FOR EACH ROW EXECUTE FUNCTION hiccup()""")
+    result = run(postgres.dsn, depth=16, timeout_ms=60_000, **flags)
+    assert (result["exit"], result["in_doubt"], list(result["errors"])) == (0, 0, ["40001"]), result
 
 
 REFUSAL = b"E\0\0\0\x0cC53200\0\0" + b"Z\0\0\0\x05I"

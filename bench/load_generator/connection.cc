@@ -82,6 +82,7 @@ void Connection::add_execute(Bytes name, std::initializer_list<absl::AlphaNum> v
 
 Status Connection::exchange(io::Deadline deadline) {
   for (std::string* text : {&reply_.tags, &reply_.rows, &reply_.sqlstate}) text->clear();
+  reply_.is_fatal = false;
   while (true) {
     ASSIGN_OR_RETURN(const Message message, step(deadline));
     if (message.type == 'C') reply_.tags.append(message.body.substr(0, message.body.size() - 1)) += ';';
@@ -90,6 +91,14 @@ Status Connection::exchange(io::Deadline deadline) {
     reply_.is_in_transaction = message.body != "I";
     return {};
   }
+}
+
+Status Connection::send_and_await_input(io::Deadline send_by, io::Deadline await_until) {
+  if (output_.size() != 0 && !flush(send_by).ok()) {
+    socket_->shutdown();  // Half a request may be gone, so exchange() must fail too.
+    return {Code::unavailable, "the server takes no more requests"};
+  }
+  return await_input(1, await_until);
 }
 
 Result<Connection::Message> Connection::step(io::Deadline deadline) {
@@ -154,6 +163,7 @@ Status Connection::note_row(Bytes body) {
 // The last error counts, since a FATAL that leaves the outcome unknown may follow another.
 void Connection::note_error(Bytes body) {
   for (size_t end = body.find('\0'); end != Bytes::npos && end > 0; end = body.find('\0')) {
+    if (body.front() == 'V') reply_.is_fatal = body.substr(1, end - 1) == "FATAL";
     if (body.front() == 'C') reply_.sqlstate = body.substr(1, end - 1);
     if (body.front() == 'M') reply_.error_text = body.substr(1, end - 1);
     body.remove_prefix(end + 1);

@@ -1,5 +1,5 @@
 // One client's connection in PostgreSQL's protocol. Requests gather in a buffer, and exchange() sends them
-// all and reads the reply. Once its buffers have grown, it allocates nothing. One task at a time may call it.
+// all and reads the next reply. Once its buffers have grown, it allocates nothing. One task at a time may call it.
 #pragma once
 
 #include <absl/strings/str_cat.h>
@@ -21,6 +21,7 @@ struct Reply {
   std::string rows;  // As `psql -At` prints them: "1|2\n".
   std::string sqlstate;
   std::string error_text;
+  bool is_fatal = false;  // The error ends the connection, and speaks of all requests that are unanswered.
   bool is_in_transaction = false;
 
   bool has_failed() const { return !sqlstate.empty(); }
@@ -49,6 +50,10 @@ class Connection {
 
   // Fails only if the connection is of no further use. reply() then has what had come so far.
   Status exchange(io::Deadline deadline);
+  // Whether some of the next reply is here already.
+  bool has_input() const { return input_.size() > 0; }
+  // Sends what has gathered, and waits for that. After timed_out, the connection is still of use.
+  Status send_and_await_input(io::Deadline send_by, io::Deadline await_until);
   const Reply& reply() const { return reply_; }
 
   // For the login: sends what has gathered, and returns the next message. An error is noted in reply() too.

@@ -19,6 +19,7 @@ struct Settings {
   int64_t scale = 256;
   std::string mix = "uniform";
   size_t clients = 512;
+  size_t depth = 1;
   size_t threads = std::max<size_t>(1, io::available_cores().size() / 8);
   size_t logins_at_once = 64;
   double rate = 0;
@@ -41,6 +42,7 @@ class Pools {
         return std::max<size_t>(1, (total + thread) / pools_.size());
       };
       const PoolSettings share{.connections = share_of(settings.clients),
+                               .depth = settings.depth,
                                .logins_at_once = share_of(settings.logins_at_once),
                                .rate = settings.rate / static_cast<double>(pools_.size()),
                                .timeout = settings.timeout()};
@@ -156,6 +158,7 @@ Json summarize(const Record& record, const Settings& settings) {
           {"client_cpu_us", std::round(record.timed_cpu_s * 1e8 / transactions) / 100},
           {"mix", settings.mix},
           {"clients", settings.clients},
+          {"depth", settings.depth},
           {"payments", record.outcome.acknowledged.count()},
           {"reconnects", record.whole_run.logins},
           {"in_doubt", record.whole_run.in_doubt},
@@ -206,6 +209,7 @@ void add_flags(CLI::App& app, Settings& settings) {
   app.add_option("--mix", settings.mix)->check(CLI::IsMember({"uniform", "regulars"}));
   add_count("--scale", settings.scale, 1, 1 << 20, "The one with which the ledger was loaded");
   add_count("--clients", settings.clients, 1, 50'000, "Connections");
+  add_count("--depth", settings.depth, 1, 256, "Transactions in flight on each, with a Sync after each");
   add_count("--threads", settings.threads, 1, 256, "By default an eighth of the cores");
   add_count("--warmup", settings.warmup_s, 0, 1 << 20, "Seconds that are checked, but not timed");
   add_count("--seconds", settings.run_s, 1, 1 << 20, "Seconds that are timed");

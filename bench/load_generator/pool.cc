@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Bytes unique_violation = "23505";
+constexpr Bytes in_failed_block = "25P02";
 constexpr Bytes outcome_unknown = "08007";
 
 // A lost connection or primary, a conflict, a lack of resources, or a statement that was cancelled.
@@ -64,9 +65,9 @@ void Pool::serve() {
   Client client;
   // Unbounded: fill() has a deadline, after which the pool is started or destroyed.
   if (!ensure_connected(client).ok() || !has_started_.wait(io::no_deadline).ok()) return;
-  while (const std::optional<Job> job = take_job(client)) {
-    // A payment that was posted already is done, even if the ROLLBACK after it has cost the connection.
-    if (perform(client, *job) && client.link) continue;
+  while (add_requests(client)) {
+    if (!client.in_flight.empty() && take_replies(client)) continue;
+    if (client.next) retries_.push_back(*std::exchange(client.next, std::nullopt));
     if (!back_off().ok() || !ensure_connected(client).ok()) return;
   }
   io::sleep_until(end_).ignore();  // A crowd that is leaving would disturb the last transactions.
@@ -86,14 +87,64 @@ std::optional<Pool::Job> Pool::take_job(const Client& client) {
   }
   const io::Instant due = take_next_due();
   if (due >= end_) return std::nullopt;
-  if (settings_.rate != 0 && due > io::now() && !io::sleep_until(due).ok()) return std::nullopt;
   return Job{.transaction = mix_.draw(client.last_payment, random_), .due = due};
 }
 
-bool Pool::perform(Client& client, Job job) {
+bool Pool::add_requests(Client& client) {
+  while (client.in_flight.size() < settings_.depth) {
+    if (!client.next) client.next = take_job(client);
+    if (!client.next) return !client.in_flight.empty();
+    if (settings_.rate != 0 && client.next->due > io::now()) {
+      if (!client.in_flight.empty()) break;
+      if (!io::sleep_until(client.next->due).ok()) return false;
+    }
+    if (connector_.is_outdated(*client.link)) break;
+    if (client.in_flight.empty()) client.reply_due = io::after(settings_.timeout);
+    mix_.add_request(client.next->transaction, client.link->connection);
+    client.in_flight.push_back(*std::exchange(client.next, std::nullopt));
+  }
+  return true;
+}
+
+bool Pool::take_replies(Client& client) {
+  Connection& connection = client.link->connection;
+  if (client.next && client.next->due < client.reply_due && !connector_.is_outdated(*client.link) &&
+      connection.send_and_await_input(client.reply_due, client.next->due).is(Code::timed_out))
+    return true;
+
+  bool is_all_done = true;
+  bool is_block_failed = false;  // Whatever was sent behind a payment that failed then fails too.
+  do {
+    is_all_done &= take_reply(client, is_block_failed);
+    if (!client.link) return false;
+    is_block_failed = connection.reply().has_failed() && connection.reply().is_in_transaction;
+  } while (!client.in_flight.empty() && (connection.has_input() || is_block_failed));
+  // A payment that was posted already is done, even if the ROLLBACK after it costs the connection.
+  if (is_block_failed) roll_back(client);
+  return is_all_done && client.link;
+}
+
+bool Pool::take_reply(Client& client, bool is_block_failed) {
+  Connection& connection = client.link->connection;
+  const Status status = connection.exchange(client.reply_due);
+  client.reply_due = io::recent_time() + settings_.timeout;
+  const Reply& reply = connection.reply();
+  const bool is_done =
+      settle_oldest(client, judge(client.in_flight.front().transaction, status, reply, is_block_failed));
+  if (status.ok()) [[likely]] {
+    return is_done;
+  }
+  const bool is_rest_refused = reply.is_fatal && reply.sqlstate != outcome_unknown;
+  while (!client.in_flight.empty())
+    settle_oldest(client, is_rest_refused ? Attempt::refused : Attempt::unknown);
+  disconnect(client);
+  return false;
+}
+
+bool Pool::settle_oldest(Client& client, Attempt result) {
+  Job job = client.in_flight.front();
+  client.in_flight.pop_front();
   const bool is_payment = job.transaction.kind == Transaction::Kind::pay;
-  const Attempt result =
-      connector_.is_outdated(*client.link) ? Attempt::refused : attempt(client, job.transaction);
   if (result == Attempt::unknown && is_payment && !std::exchange(job.is_in_doubt, true)) ++tally_.in_doubt;
   if (result == Attempt::unknown || result == Attempt::refused) {
     retries_.push_back(job);
@@ -110,15 +161,14 @@ bool Pool::perform(Client& client, Job job) {
   return true;
 }
 
-Pool::Attempt Pool::attempt(Client& client, const Transaction& transaction) {
-  Connection& connection = client.link->connection;
-  mix_.add_request(transaction, connection);
-  Status status = connection.exchange(io::after(settings_.timeout));
-  const Reply& reply = connection.reply();
+Pool::Attempt Pool::judge(const Transaction& transaction, const Status& status, const Reply& reply,
+                          bool is_block_failed) {
   if (status.ok() && !reply.has_failed()) [[likely]] {
     if (const Bytes fault = transaction.fault_in(reply); !fault.empty()) ++tally_.wrong[std::string(fault)];
     return Attempt::answered;
   }
+
+  if (is_block_failed && reply.sqlstate == in_failed_block) return Attempt::refused;
 
   // A FATAL may follow a COMMIT that has succeeded.
   const bool is_unknown =
@@ -131,13 +181,15 @@ Pool::Attempt Pool::attempt(Client& client, const Transaction& transaction) {
   } else if (!is_duplicate) {
     ++tally_.wrong["unexpected error " + reply.sqlstate];
   }
-  if (status.ok() && reply.is_in_transaction) {
-    connection.add_query("ROLLBACK");
-    status = connection.exchange(io::after(settings_.timeout));
-  }
-  if (!status.ok() || reply.is_in_transaction) disconnect(client);
   if (is_duplicate) return Attempt::duplicate;
   return is_unknown ? Attempt::unknown : Attempt::refused;
+}
+
+void Pool::roll_back(Client& client) {
+  Connection& connection = client.link->connection;
+  connection.add_query("ROLLBACK");
+  if (!connection.exchange(io::after(settings_.timeout)).ok() || connection.reply().is_in_transaction)
+    disconnect(client);
 }
 
 Status Pool::ensure_connected(Client& client) {

@@ -5,6 +5,8 @@
 //   LG2. A transaction that fails is sent again until it succeeds, on whichever connection is free first.
 //   LG3. A payment may turn out to be posted already only if an earlier attempt ended with an unknown
 //        outcome.
+//   LG4. A connection is free while it has fewer than `depth` transactions in flight. It reads all replies that
+//        have come before it sends more, so requests leave in batches, as from a driver's event loop.
 #pragma once
 
 #include <deque>
@@ -19,6 +21,7 @@ namespace spillway::bench {
 
 struct PoolSettings {
   size_t connections = 0;
+  size_t depth = 1;
   size_t logins_at_once = 0;
   double rate = 0;  // Transactions a second. Zero: each is due as soon as a connection is free.
   io::Duration timeout{};
@@ -45,25 +48,34 @@ class Pool {
   Outcome finish(io::Deadline deadline);
 
  private:
-  struct Client {
-    std::unique_ptr<Connector::Link> link;
-    std::optional<size_t> failed_host;
-    Payment last_payment;
-  };
   struct Job {
     Transaction transaction;
     io::Instant due;
     bool is_in_doubt = false;
   };
+  struct Client {
+    std::unique_ptr<Connector::Link> link;
+    std::optional<size_t> failed_host;
+    Payment last_payment;
+    std::optional<Job> next;    // It is not due yet.
+    std::deque<Job> in_flight;  // Oldest first.
+    io::Deadline reply_due;
+  };
   enum class Attempt : uint8_t { answered, duplicate, refused, unknown };
 
   void serve();
   io::Instant take_next_due();
-  // Waits until it is due. None after the end.
+  // None after the end.
   std::optional<Job> take_job(const Client& client);
-  // False if it has failed, and is queued to be retried.
-  bool perform(Client& client, Job job);
-  Attempt attempt(Client& client, const Transaction& transaction);
+  // Adds the requests that are due. With nothing in flight it waits for one, and is false after the end.
+  bool add_requests(Client& client);
+  // False if a transaction has failed, and is queued to be retried, or if the connection is gone.
+  bool take_replies(Client& client);
+  bool take_reply(Client& client, bool is_block_failed);
+  Attempt judge(const Transaction& transaction, const Status& status, const Reply& reply,
+                bool is_block_failed);
+  bool settle_oldest(Client& client, Attempt result);
+  void roll_back(Client& client);
   Status ensure_connected(Client& client);
   Status try_to_connect(Client& client);
   void disconnect(Client& client);
