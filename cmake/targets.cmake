@@ -24,9 +24,9 @@ function(spillway_library name)
   spillway_add_sources(spillway_${name}_testing "${fixtures}"
                        "spillway_${name};${ARG_TEST_LINKS};GTest::gmock")
   if(tests)
-    # About three files to a shard, so that no shard outlasts the others by much under a sanitizer.
+    # Many shards, so that none outlasts the others by much under a sanitizer.
     list(LENGTH tests files)
-    math(EXPR shards "4 + ${files} / 3")
+    math(EXPR shards "4 + ${files} * 2 / 3")
     spillway_test(${name}_test "${tests}" ${shards} spillway_${name}_testing)
   endif()
 endfunction()

@@ -1,7 +1,7 @@
 # What `make test` costs
 
 **In short.** Most of the compiler's time went into parsing the same headers again for every small file. Each folder is
-now compiled, and checked by clang-tidy, as one unit.
+now compiled, and checked by clang-tidy, as one unit. Later, [large folders were split and the tests joined too](quick-tests.md#units).
 
 ## Problem and options
 

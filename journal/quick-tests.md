@@ -2,7 +2,8 @@
 
 **In short.** `make test` took 43 minutes on 32 cores, because its stages ran in turn and pytest left most cores idle. Now the
 clusters get half of the cores and all computation gets the other half, the results of the compiler and of clang-tidy are
-cached across clones, and the few tests that depend on timing run alone. The tests, seeds and sanitizers are the same.
+cached across clones, and the few tests that depend on timing run alone. The tests, seeds and sanitizers stayed the same.
+[A second round](#one-queue-and-less-work-under-the-sanitizers) then put the computation into one queue, and took work away from the sanitizers.
 
 ## Where the time went
 
@@ -70,3 +71,46 @@ The stages ran on three pairs of cores side by side, and other work shared those
 | `address-test` | 51 |
 | `unit-test` | 37 |
 | `timing-test` | 7 |
+
+## One queue, and less work under the sanitizers
+
+By version 0.4.0 `make test` took 35 minutes on 32 cores, and the promise is 30. The table above shows where: the sanitizers' tests need more than
+three times the CPU of the optimised ones. Besides, a stage kept its half of the cores until its last test had ended.
+
+All figures below were taken on a 32-core machine with a load average of 35 to 90, so they are good only for comparing with each other.
+
+| Change | What was measured |
+|---|---|
+| Test files are compiled up to six at a time | Three batches with 16 files took 74 CPU-seconds, and the same files one by one 167. The 249 objects of tests became 57 |
+| ThreadSanitizer gets only the tests that have a second thread | Those are 174 of 2,358. It also loses the cluster's 64 seeds, and 15 of 16 refused blocks in `refusals_test.cc` |
+| AddressSanitizer gets a quarter of the seeds | The cluster's simulation has 64 there, not 256. The time saved was not measured by itself |
+| Each C++ test is a job of one queue, and the layers have about twice the shards | Not measured by itself |
+| 20 workers on the clusters' 16 cores, not 12 | Not measured. A worker uses about half a core, so 24 would leave a live node little slack |
+| Sources are compiled up to nine at a time, not by folder | An edit of the planner compiles in 15 to 25 CPU-seconds, not 66. The slowest of eleven large units took 31 |
+
+The last row is a cost to a build from nothing. There are 162 units in place of 106, and the planner's eight take 154 CPU-seconds together.
+A batch of tests likewise makes the edit of one test slower: 17 to 32 CPU-seconds, against 5 to 20 for a file alone.
+
+### Which tests have threads
+
+- **A list or a mark** was rejected, because a new test would escape by default.
+- **Searching the tests' text** for `std::thread` would miss the threads that the code under test starts. The parser starts one for a long statement, for example.
+- **Observing** was chosen. In the optimised build, the tests' `main()` stands in for `pthread_create`, and also counts the threads that are alive as a test begins.
+  ThreadSanitizer skips only a test that was seen to pass without either, in this same run. If the record is missing, everything runs.
+
+It errs towards running too much. The first test of a process that reads a system view has that parsed on a thread, and so counts. That caught the
+longest cases of `refusals_test.cc`, which is why that file now does less under ThreadSanitizer. A test that starts a thread only by chance may be skipped in one
+run and taken in the next. `make sanitize` runs all tests and seeds under both sanitizers.
+
+### Units
+
+A group of too many files is halved by a bit of a hash of each path, and again until it is small enough. Cutting a sorted list into nines would move files
+between all later units whenever one is added. That would empty the compiler's cache, and take private functions out of the profile, which knows them by their unit.
+
+Plain concatenation would not do for tests, since any two may both call something `Story`. So `cmake/join_tests.cmake` gives each file's unnamed namespace
+an inner one. No test had to change, and all 18 programs list as many tests as before.
+
+### The queue
+
+The clusters still have cores of their own, because a compiler beside a live node is what makes a test fail by chance. A build or clang-tidy weighs half of the
+other cores, and a C++ test weighs one. A test is not pinned to one core, since its threads must be able to race. When the clusters are done, the queue gets all cores.

@@ -6,13 +6,16 @@
 namespace spillway::sql {
 namespace {
 
+// The only other thread here is the parser's, so ThreadSanitizer has little to find, and is slow at it.
+constexpr uint32_t blocks_per_refusal = __has_feature(thread_sanitizer) ? 16 : 1;
+
 // Calls `story` for each n, until its `refusing` step has asked for fewer than n blocks.
 using Step = absl::FunctionRef<std::string()>;
 using Refusing = absl::FunctionRef<std::string(Step)>;
 void for_each_refusal(absl::FunctionRef<void(Refusing)> story) {
   MemoryAccount& account = *MemoryContext::current().account;
   bool was_reached = true;
-  for (uint32_t n = 1; was_reached && !testing::Test::HasFailure(); ++n) {
+  for (uint32_t n = 1; was_reached && !testing::Test::HasFailure(); n += blocks_per_refusal) {
     SCOPED_TRACE(fmt::format("block {}", n));
     story([&](Step step) {
       account.plan_refusal(n);
