@@ -5,4 +5,7 @@ list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 spillway_test(simulation_test "${tests}" 16 spillway_backup_testing)
 target_sources(simulation_test PRIVATE ${sources})
 target_include_directories(simulation_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+# Its shards are the longest, and the costliest tests start first.
+get_directory_property(shards TESTS)
+set_tests_properties(${shards} PROPERTIES COST 100)
 add_subdirectory(cluster)
