@@ -2,7 +2,8 @@
 
 A workload is a module with `create_tables(connection)`, `CLIENTS` as (stories, mean pause), `read_final(connection)` and
 `check(history, final)`. A story is a function that takes a Dialogue, and is one transaction. One that is named `audit` only
-reads, and is also told to each restored backup. `STANDBY_CLIENTS`, if there are any, tell their stories to the standbys."""
+reads, and is also told to each restored backup. `STANDBY_CLIENTS`, if there are any, tell their stories to the standbys. A workload with
+a replication slot names it in `SLOT`, and has `drain(connection)`, which gives the steps of all that the slot still holds."""
 import functools
 import itertools
 import random
@@ -43,7 +44,7 @@ class Dialogue:
         return record
 
 
-def _tell_stories(stories, pause_s, dsns, timeout_s, draws, tokens, stopping):
+def _tell_stories(stories, pause_s, dsns, timeout_s, draws, tokens, held_back, stopping):
     connection = None
     while not stopping.is_set():
         time.sleep(draws.uniform(0, 2 * pause_s))
@@ -52,10 +53,13 @@ def _tell_stories(stories, pause_s, dsns, timeout_s, draws, tokens, stopping):
                 connection = Connection.to_leader(draws.sample(dsns, len(dsns)), timeout_s)
             except Lost:
                 continue
-        yield Dialogue(dsns, connection, draws, next(tokens)).tell(draws.choice(stories))
+        if not (held_back and held_back.is_set()):  # Only now, since it may have waited long for the connection.
+            yield Dialogue(dsns, connection, draws, next(tokens)).tell(draws.choice(stories))
 
 
-def make_clients(workload, dsns, seed, timeout_s, read_dsns=()):
+def make_clients(workload, dsns, seed, timeout_s, read_dsns=(), held_back=None):
+    """While the event `held_back` is set, they begin no story."""
     tokens = itertools.count(1)
     kinds = [(*kind, dsns) for kind in workload.CLIENTS] + [(*kind, read_dsns) for kind in getattr(workload, "STANDBY_CLIENTS", []) if read_dsns]
-    return [functools.partial(_tell_stories, *kind, timeout_s, random.Random(f"{seed}/{number}"), tokens) for number, kind in enumerate(kinds)]
+    return [functools.partial(_tell_stories, *kind, timeout_s, random.Random(f"{seed}/{number}"), tokens, held_back)
+            for number, kind in enumerate(kinds)]

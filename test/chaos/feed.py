@@ -13,6 +13,7 @@ from . import accounts
 from .checker import Violation
 from .connection import Connection, Lost, Refused
 
+SLOT = "follower"
 _CHAINS = 4
 _LEVELS = ("READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")
 _SLOT_IN_USE = "55006"
@@ -93,7 +94,11 @@ def create_tables(connection):
                     "CREATE TABLE link (token bigint PRIMARY KEY, chain int, number int, filler text)",
                     "CREATE TABLE last_word (word bigint)",
                     "CREATE PUBLICATION links FOR TABLE link, last_word"])
-    connection.run(["SELECT pg_create_logical_replication_slot('follower', 'pgoutput')"])
+    create_slot(connection, SLOT)
+
+
+def create_slot(connection, slot):
+    connection.run([f"SELECT pg_create_logical_replication_slot('{slot}', 'pgoutput')"])
 
 
 def add_link(dialogue):
@@ -130,7 +135,7 @@ def consume(dialogue, slot, publication, steps_of):
 
 
 def follow(dialogue):
-    consume(dialogue, "follower", "links", _inserts)
+    consume(dialogue, SLOT, "links", _inserts)
 
 
 CLIENTS = 4 * [([add_link], 0.01)] + [([follow], 0.02), ([look], 0.005)]
@@ -149,10 +154,14 @@ def read_until(dsn, slot, publication, steps_of, last_token):
     raise Lost("the feed has not come to its end")
 
 
-def read_final(connection):
+def drain(connection):
     word = time.time_ns()
     connection.run([f"INSERT INTO last_word VALUES ({word})"])
-    return {"audit": [], "fed": read_until(connection.dsn, "follower", "links", _inserts, word),
+    return read_until(connection.dsn, SLOT, "links", _inserts, word)
+
+
+def read_final(connection):
+    return {"audit": [], "fed": drain(connection),
             "entries": {token: 1 for token, in connection.run(["SELECT token FROM link"])[0]}}
 
 

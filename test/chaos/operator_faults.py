@@ -2,6 +2,7 @@
 
 Each of these is safe as long as `status` and the commands tell the truth. They are drawn only on request."""
 import json
+import re
 import shutil
 import subprocess
 import tempfile
@@ -15,9 +16,9 @@ from .connection import Connection, Lost, Refused
 from .crossed_faults import within
 from .faults import killed
 from .lasting_faults import LastingFaults
-from .rig import CLIENT_PORT, NODE_PORT
+from .rig import CLIENT_PORT, NODE_PORT, READ_PORT
 
-_PRIVATE_PORT = CLIENT_PORT + 1  # The recording clients do not know it.
+_PRIVATE_PORTS = {CLIENT_PORT: CLIENT_PORT + 1, READ_PORT: READ_PORT + 1}  # The recording clients do not know these.
 _ARCHIVE_LAG_S = 5  # Far more than is promised, since the machine may be busy.
 
 
@@ -70,14 +71,17 @@ class OperatorFaults(LastingFaults):
         """The cluster is restored in place under a new id. That attempt is written to and thrown away, and the restore is done again
         with the same id, unless that is refused. The memory nodes, etcd, the archive and the backups still hold what the first has left.
 
-        The clients are kept out from before the backup until the second attempt runs, so their record must go on without a seam."""
+        The clients are kept out from before the backup until the second attempt runs, so their record must go on without a seam.
+        That holds for the feeds too: their slots are drained before the backup, and their writers wait for new ones."""
         rig, place = self._rig, Path(tempfile.mkdtemp(prefix="restores-", dir=self._trial.directory))
         with self.demand_health(), self._with_flags(rig.storage, {"--archive": place / "archive"}):
-            with self._in_private():
+            self._trial.hold_back_feeds()
+            with self._in_private() as private_dsns:
+                self._trial.drain_slots(private_dsns)
                 if not self._succeeded("backup failed", rig.operate("backup", "--to", place / "source")):
                     raise RuntimeError("there is no backup to restore")
                 self._restore_under_a_new_id(place / "source")
-                self._spoil_the_lists()
+                self._spoil_the_lists(private_dsns)
                 self._succeeded("backup failed", rig.operate("backup", "--to", place / "daily" / "abandoned"))
             with killed(*rig.databases, *self._with_disks()):
                 refusal = self._restore_in_place(place / "source")
@@ -85,6 +89,7 @@ class OperatorFaults(LastingFaults):
                 self._note(f"refused: {refusal}")
                 self._restore_under_a_new_id(place / "source")
             self._trial.demand_commit()
+            self._trial.renew_slots()
             self._use_up_the_log()
             self._trial.demand_commit()
             self._audit_backup_and_archive(place)
@@ -129,14 +134,17 @@ class OperatorFaults(LastingFaults):
 
     @contextmanager
     def _in_private(self):
-        """The database nodes are dead at its end."""
+        """Yields their new connection strings. The database nodes are dead at its end."""
+        def hidden(word):
+            return re.sub(r"(?<=:)\d+$", lambda port: str(_PRIVATE_PORTS.get(int(port[0]), port[0])), str(word))
+
         databases = self._rig.databases
         commands = [node.command for node in databases]
         with killed(*databases):
             for node in databases:
-                node.command = [str(word).replace(f":{CLIENT_PORT}", f":{_PRIVATE_PORT}") for word in node.command]
+                node.command = list(map(hidden, node.command))
         self._await_health()
-        yield
+        yield [f"{dsn} port={_PRIVATE_PORTS[CLIENT_PORT]}" for dsn in self._rig.dsns]
         for node, command in zip(databases, commands):
             node.kill()
             node.command = command
@@ -164,8 +172,7 @@ class OperatorFaults(LastingFaults):
         with ThreadPoolExecutor() as threads:
             return next((done.stderr[-500:] or "nothing" for done in list(threads.map(restore, self._with_disks())) if done.returncode), None)
 
-    def _spoil_the_lists(self):
-        dsns = [f"{dsn} port={_PRIVATE_PORT}" for dsn in self._rig.dsns]
+    def _spoil_the_lists(self, dsns):
         try:
             with closing(Connection.to_leader(dsns)) as connection:
                 for statement in lists.APPEND_A_STRANGER:

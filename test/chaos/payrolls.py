@@ -12,7 +12,7 @@ from .connection import Refused
 STAFF = 200_000
 _HOT_STAFF, _OLD_PAYSLIP_SPACING = 40, 3
 _LEVELS = 4 * ("READ COMMITTED",) + ("REPEATABLE READ", "SERIALIZABLE")
-_SLOT, _DUPLICATE, _LAST_TOKEN = "payroll", "23505", -1
+SLOT, _DUPLICATE, _LAST_TOKEN = "payroll", "23505", -1
 _COLUMNS = "id, pay, payments, token, filler"
 _RAISE = "pay = staff.pay + {}, payments = staff.payments + 1, token = {}"
 _TOTALS = "SELECT coalesce(sum({0}), 0), coalesce(sum({1}), 0), coalesce(sum(({1} + 1000 * {0}) * id * id), 0) FROM {2}"
@@ -31,8 +31,8 @@ def create_tables(connection):
                     "PRIMARY KEY (id, token))",
                     "CREATE INDEX ON payslip (amount)",
                     f"INSERT INTO payslip SELECT id, 0, 0 FROM generate_series(0, {STAFF - 1}, {_OLD_PAYSLIP_SPACING}) AS id",
-                    f"CREATE PUBLICATION {_SLOT} FOR TABLE staff"])
-    connection.run([f"SELECT pg_create_logical_replication_slot('{_SLOT}', 'pgoutput')"])
+                    f"CREATE PUBLICATION {SLOT} FOR TABLE staff"])
+    feed.create_slot(connection, SLOT)
 
 
 def _values(payslips):
@@ -132,19 +132,23 @@ def _updates(position, messages):
 
 
 def follow(dialogue):
-    feed.consume(dialogue, _SLOT, _SLOT, _updates)
+    feed.consume(dialogue, SLOT, SLOT, _updates)
 
 
 CLIENTS = 3 * [([pay_many], 0.3)] + 4 * [([pay_two], 0.01)] + 2 * [([audit], 0.5)] + [([follow], 0.02)]
 STANDBY_CLIENTS = [([audit], 0.5)]
 
 
+def drain(connection):
+    connection.run([f"UPDATE staff SET token = {_LAST_TOKEN}, filler = '' WHERE id = 0"])  # Not a patch, since those are on trial.
+    return feed.read_until(connection.dsn, SLOT, SLOT, _updates, _LAST_TOKEN)
+
+
 def read_final(connection):
     def ask(statement):
         return connection.run([statement])[0]
 
-    ask(f"UPDATE staff SET token = {_LAST_TOKEN}, filler = '' WHERE id = 0")  # Not a patch, since those are on trial.
-    return {"fed": feed.read_until(connection.dsn, _SLOT, _SLOT, _updates, _LAST_TOKEN),
+    return {"fed": drain(connection),
             "audit": [step for view in _VIEWS for step in _look(ask, view)],
             "entries": {token: int(count) for token, count in ask("SELECT token, count(*) FROM payslip WHERE token > 0 GROUP BY token")}}
 

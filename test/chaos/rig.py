@@ -14,7 +14,7 @@ from .network import ADDRESSES, Network
 from .shell import shell
 
 PASSWORD = os.urandom(16).hex()
-NODE_PORT, MONITOR_PORT, CLIENT_PORT, _READ_PORT, _ETCD_PORT = 7000, 7001, 5433, 6433, 2379
+NODE_PORT, MONITOR_PORT, CLIENT_PORT, READ_PORT, _ETCD_PORT = 7000, 7001, 5433, 6433, 2379
 
 
 @dataclasses.dataclass(frozen=True)
@@ -101,7 +101,7 @@ class Rig:
         self.dsns = [f"host={node.address} port={CLIENT_PORT} user=spillway password={PASSWORD} dbname=spillway" for node in self.databases]
         if shape.uses_tls:
             self.dsns = [f"{dsn} sslmode=verify-full sslrootcert={self._certificate}" for dsn in self.dsns]
-        self.read_dsns = [f"{dsn} port={_READ_PORT}" for dsn in self.dsns]
+        self.read_dsns = [f"{dsn} port={READ_PORT}" for dsn in self.dsns]
 
     def __enter__(self):
         for node in self.storage:
@@ -255,7 +255,7 @@ class Rig:
 
     def _add_database(self):
         node = self._add("database", "--local-cache", self.shape.local_cache, *self.shape.database_flags)
-        node.command += ["--readers", f"{node.address}:{_READ_PORT}"]
+        node.command += ["--readers", f"{node.address}:{READ_PORT}"]
         node.command += ["--clients", f"{node.address}:{CLIENT_PORT}", "--dir", self._config.parent / node.name,
                          "--password-file", self._write_secret("password", PASSWORD)]
         if self.shape.uses_tls:

@@ -69,3 +69,7 @@ def test_foreign_keys_and_all_else_hold_when_a_standby_takes_over_with_its_own_p
 def test_batches_and_their_feed_hold_while_pages_move(tmp_path):
     summary = run_faults(tmp_path, ["strike_while_pages_move", "kill_primary"], "--workloads", "payrolls", "memos")
     assert summary["payrolls"]["acknowledged"] > 0 and summary["memos"]
+
+
+def test_a_second_restore_leaves_no_seam_for_standby_reads_or_feeds(tmp_path):
+    assert run_faults(tmp_path, ["restore_twice"], "--workloads", "feed")["feed"]["acknowledged"] > 0

@@ -2,6 +2,7 @@
 import collections
 import contextlib
 import json
+import multiprocessing
 import random
 import re
 import time
@@ -34,7 +35,7 @@ from . import (
 )
 from .checker import Violation, check, check_endings, check_reads_alone
 from .connection import Connection, Lost, Refused
-from .history import ACKNOWLEDGED, Transaction, read_history
+from .history import ACKNOWLEDGED, REFUSED, Transaction, read_history
 from .ledger import Ledger
 
 # They can run beside the lists and the payments. The last one alters the tables of those before it.
@@ -55,7 +56,9 @@ class Trial:
         self.ledger = Ledger(dsns, scale, directory)
         self._dsns, self._record, self._backups = dsns, directory / "history.jsonl", []
         self._workloads = {name: collections.Counter() for name in WORKLOADS if name in workloads}  # With the outcomes of each.
-        self._backup_audits = collections.defaultdict(list)
+        self._own_records = collections.defaultdict(list)  # For each workload: audits of backups, and what was drained from its slot.
+        self._with_slots = [name for name in self._workloads if hasattr(WORKLOADS[name], "SLOT")]
+        self._slots_are_away = multiprocessing.Event()
 
     def load(self):
         lists.create_tables(self._dsns)
@@ -69,7 +72,8 @@ class Trial:
         with contextlib.ExitStack() as recordings:
             recordings.enter_context(recorder.recording(clients.make_clients(self._dsns, seed, large_commits, self._read_dsns), self._record))
             for name in self._workloads:
-                storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed, self._patience_s or _USUAL_PATIENCE_S, self._read_dsns)
+                storytellers = dialogues.make_clients(WORKLOADS[name], self._dsns, seed, self._patience_s or _USUAL_PATIENCE_S, self._read_dsns,
+                                                      self._slots_are_away if name in self._with_slots else None)
                 recordings.enter_context(recorder.recording(storytellers, self.directory / f"{name}.jsonl"))
             yield
 
@@ -87,7 +91,31 @@ class Trial:
                     audit = dialogues.Dialogue([restored_dsn], connection, random.Random(0), token=0).tell(story)
                 if audit.outcome != ACKNOWLEDGED:
                     self.fail("backup unreadable", audit.to_json())
-                self._backup_audits[name].append(Transaction(start, end, audit.outcome, audit.steps, style="backup"))
+                self._own_records[name].append(Transaction(start, end, audit.outcome, audit.steps, style="backup"))
+
+    def hold_back_feeds(self):
+        """Before a restore, which loses every slot. A story that is under way ends with its database node."""
+        self._slots_are_away.set()
+
+    def drain_slots(self, dsns):
+        """So that each commit before the restore must still have been fed."""
+        for name in self._with_slots:
+            start = time.monotonic()
+            steps = _patiently(lambda name=name: self._ask_leader(WORKLOADS[name].drain, dsns))
+            self._own_records[name].append(Transaction(start, time.monotonic(), REFUSED, steps, style="follow"))
+
+    def renew_slots(self):
+        """After the restore, as its consumers would. The workloads that were held back then go on."""
+        def renew(connection, slot):
+            found = connection.run([f"SELECT wal_status FROM pg_replication_slots WHERE slot_name = '{slot}'"])[0]
+            if [status for status, in found] != ["lost"]:
+                self.fail("slot outlived a restore", f"{slot}: {found}")
+            connection.run([f"SELECT pg_drop_replication_slot('{slot}')"])
+            feed.create_slot(connection, slot)
+
+        for name in self._with_slots:
+            self._ask_leader(lambda connection, name=name: renew(connection, WORKLOADS[name].SLOT))
+        self._slots_are_away.clear()
 
     def audit_books_of_copy(self, restored_dsn):
         for problem in self.ledger.wrong_in_books([restored_dsn]):
@@ -123,12 +151,14 @@ class Trial:
             final_lists = _patiently(lambda: lists.read_lists(self._dsns))
             (self.directory / "final.json").write_text(json.dumps(final_lists))
             self.violations += check(self.history, final_lists) + self.ledger.audit()
-            for name in self._workloads:
-                self._judge_workload(name)
         except (Lost, Refused) as failure:
             self.fail("no final read", str(failure))
             self.violations += check_reads_alone(self.history)
-            for name in self._workloads:
+        for name in self._workloads:  # One that cannot be read must not spare the others their checks.
+            try:
+                self._judge_workload(name)
+            except (Lost, Refused) as failure:
+                self.fail("no final read", f"{name}: {failure}")
                 if check_alone := getattr(WORKLOADS[name], "check_reads_alone", None):
                     self.violations += check_alone(read_history(self.directory / f"{name}.jsonl"))
         for log in self.directory.glob("logs/*.log"):
@@ -143,7 +173,7 @@ class Trial:
                 "violations": collections.Counter(kind for kind, _ in self.violations)}
 
     def _judge_workload(self, name):
-        history = read_history(self.directory / f"{name}.jsonl") + self._backup_audits[name]
+        history = read_history(self.directory / f"{name}.jsonl") + self._own_records[name]
         final = _patiently(lambda: self._ask_leader(WORKLOADS[name].read_final))
         (self.directory / f"{name}-final.json").write_text(json.dumps(final))
         self._workloads[name].update(transaction.outcome for transaction in history)
@@ -151,8 +181,8 @@ class Trial:
         violations = [*WORKLOADS[name].check(history, final), *(check_endings(history) if self._patience_s else [])]
         self.violations += [Violation(kind, f"{name}: {evidence}") for kind, evidence in violations]
 
-    def _ask_leader(self, ask):
-        with contextlib.closing(Connection.to_leader(self._dsns)) as connection:
+    def _ask_leader(self, ask, dsns=None):
+        with contextlib.closing(Connection.to_leader(dsns or self._dsns)) as connection:
             return ask(connection)
 
 
