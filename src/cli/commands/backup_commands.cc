@@ -50,6 +50,7 @@ void add_backup(Commands& commands) {
   add_target_flags(command, *options);
   command.add_option("--to", request->location, "A new or empty directory, here or on backup servers")
       ->required()
+      ->check(find_mistake_in_place)
       ->type_name("PLACE");
   command.add_flag("--incremental", request->is_incremental,
                    "Copy only what has changed since the newest backup beside it, if there is one");
@@ -101,6 +102,7 @@ void add_expire_backups(Commands& commands) {
   backup::ExpiryOptions& options = flags->options;
   command.add_option("--in", options.backups, "The directory that holds the backups")
       ->required()
+      ->check(find_mistake_in_place)
       ->type_name("PLACE");
   add_count(command, "--keep", options.policy.keep_newest, 1, 1 << 20,
             "Keep so many of the newest, and their bases")
@@ -109,6 +111,7 @@ void add_expire_backups(Commands& commands) {
             "Also keep what it takes to restore to any time in the last N days");
   command
       .add_option("--archive", options.archive, "Also remove the log before the oldest backup that is kept")
+      ->check(find_mistake_in_place)
       ->type_name("PLACE");
   command
       .add_flag("--ignore-other-backups", options.ignores_other_backups,
@@ -138,7 +141,13 @@ void add_backup_server(Commands& commands) {
                    [process] { return run_backup_server(*process); });
   add_address(command, "--listen", process->self.address, "Where commands and storage nodes call it")
       ->required();
-  command.add_option("--dir", process->directory, "Where it keeps them")->required()->type_name("DIR");
+  command.add_option("--dir", process->directory, "Where it keeps them")
+      ->check([](const std::string& text) {
+        return storage::Location::names_servers(text) ? "expected a directory of this machine"
+                                                      : find_mistake_in_place(text);
+      })
+      ->required()
+      ->type_name("DIR");
   add_count(command, "--workers", process->workers, 1, 256, "Threads")->capture_default_str();
   add_access_flags(command, process->access);
 }
@@ -162,10 +171,13 @@ void add_restore(Commands& commands) {
 }  // namespace
 
 CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, backup::RestoreSource& source) {
-  CLI::Option* backup = command.add_option(flag, source.backup, "The backup to restore")->type_name("PLACE");
+  CLI::Option* backup = command.add_option(flag, source.backup, "The backup to restore")
+                            ->check(find_mistake_in_place)
+                            ->type_name("PLACE");
   CLI::Option* archive =
       command.add_option("--from-archive", source.archive, "Also apply the log that was archived here")
           ->needs(backup)
+          ->check(find_mistake_in_place)
           ->type_name("PLACE");
   const auto set_until = [&source](const std::string& text) {
     const Result<io::WallTime> time = parse_time(text);

@@ -5,6 +5,8 @@
 
 #include <charconv>
 
+#include "storage/common/location.h"
+
 namespace spillway::cli {
 namespace {
 
@@ -102,6 +104,11 @@ CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address
 CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vector<io::Address>& addresses,
                            const std::string& help) {
   return add_parsed(command, flag, addresses, parse_addresses, help)->type_name("HOST:PORT,...");
+}
+
+std::string find_mistake_in_place(const std::string& text) {
+  // An empty one means none, as when a flag overrides the configuration file.
+  return text.empty() ? "" : std::string(storage::Location::parse(text).status().message());
 }
 
 void add_access_flags(CLI::App& command, Access& access) {

@@ -53,6 +53,8 @@ CLI::Option* add_address(CLI::App& command, const std::string& flag, io::Address
                          const std::string& help);
 CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vector<io::Address>& addresses,
                            const std::string& help);
+// For a backup or an archive, so that a mistake is refused before anything is made. See storage::Location.
+std::string find_mistake_in_place(const std::string& text);
 void add_target_flags(CLI::App& command, TargetOptions& options);
 void add_access_flags(CLI::App& command, Access& access);
 void add_credential_flags(CLI::App& command, Access& access, const std::string& group);

@@ -96,6 +96,7 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
   command
       .add_option_function<std::string>("--archive", set_archive,
                                         "Archive the log here, for restoring to a chosen time")
+      ->check(find_mistake_in_place)
       ->type_name("PLACE");
 }
 

@@ -155,6 +155,7 @@ void add_storage(Commands& commands) {
       ->excludes("--create");
   command
       .add_option("--archive", flags->options.archive, "Archive the log here, for restoring to a chosen time")
+      ->check(find_mistake_in_place)
       ->type_name("PLACE");
   add_size(command, "--buffer", flags->options.store_buffer_bytes,
            "Memory for redo that is not flushed yet; at most 3GiB")

@@ -47,6 +47,7 @@ void add_configure(Commands& commands) {
   CLI::Option* archive =
       command
           .add_option("--archive", request->archive, "Archive the log here, for restoring to a chosen time")
+          ->check(find_mistake_in_place)
           ->type_name("PLACE");
   command.add_flag("--no-archive", request->stops_archive, "Stop archiving the log")->excludes(archive);
 }

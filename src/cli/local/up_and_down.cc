@@ -6,6 +6,7 @@
 #include "cluster/node/control.h"
 #include "io/real/directory_lock.h"
 #include "io/real/environment.h"
+#include "storage/common/location.h"
 
 namespace spillway::cli {
 namespace {
@@ -108,7 +109,8 @@ Status up(const std::string& directory, const LocalSettings& settings, io::Durat
       return environment.run([&] { return environment.disk().create_directories(path); });
     };
     // A cluster that exists must start beside a failed archive, or nothing could move that.
-    if (!settings.archive.empty() && !Manifest::load(directory).ok())
+    if (!settings.archive.empty() && !storage::Location::names_servers(settings.archive) &&
+        !Manifest::load(directory).ok())
       RETURN_IF_ERROR(make(settings.archive).with_context("--archive"));
     RETURN_IF_ERROR(make(directory));
   }

@@ -1,5 +1,6 @@
 #include "storage/common/location.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -17,6 +18,20 @@ std::string normalized(std::string_view path) {
   return normal.empty() ? "." : normal;
 }
 
+// As for scp and rsync, a colon before the first slash names a scheme or a host. But backups are often named
+// after their time, as in 2027-01-05T09:30.
+bool names_scheme_or_host(std::string_view text) {
+  const std::string_view first = text.substr(0, text.find('/'));
+  const size_t colon = first.find(':');
+  if (colon == std::string_view::npos) return false;
+  const auto is_digit = [&](size_t index) {
+    return index < first.size() && absl::ascii_isdigit(first[index]);
+  };
+  const bool is_time =
+      colon > 0 && is_digit(colon - 1) && is_digit(colon + 1) && is_digit(colon + 2) && !is_digit(colon + 3);
+  return !is_time;
+}
+
 }  // namespace
 
 bool Location::names_servers(std::string_view text) { return text.starts_with(location_scheme); }
@@ -24,6 +39,13 @@ bool Location::names_servers(std::string_view text) { return text.starts_with(lo
 Result<Location> Location::parse(std::string_view text) {
   if (text.empty()) return error(Code::invalid_argument, "expected a path, but it is empty");
   if (!names_servers(text)) {
+    if (names_scheme_or_host(text)) {
+      return error(Code::invalid_argument,
+                   "{0}: such an address is not supported. Expected a directory of this machine, or backup "
+                   "servers as in "
+                   "{1}HOST:PORT,.../PATH. If you mean a directory of that name, write ./{0}",
+                   text, location_scheme);
+    }
     // A backup is known to those beside it by its name, so "." must become one.
     const std::string path = normalized(text);
     std::error_code failure;

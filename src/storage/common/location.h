@@ -13,6 +13,8 @@ struct Location {
   std::vector<io::Address> servers;  // None for this machine.
   std::string path;
 
+  // It refuses what names another machine in any other way, as s3://bucket/x does. Taken for a relative path,
+  // that would leave the only backup on this machine while the operator believes it to be elsewhere.
   static Result<Location> parse(std::string_view text);
   static bool names_servers(std::string_view text);
 };

@@ -1,0 +1,30 @@
+#include "storage/common/location.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace spillway::storage {
+namespace {
+
+TEST(Location, AnAddressThatIsNotSupportedIsNoRelativePath) {
+  for (const char* text :
+       {"s3://bucket/x", "S3://bucket/x", "s3:/x", "s3:bucket", "s3:", " s3://bucket", "s3:\\\\bucket",
+        "file:///backups", "git+ssh://host/x", "://x", "host:/backups", "user@host:backups",
+        "10.0.5.11:7300/daily", "[::1]:7300/daily", "Spillway://a:1/x", "spillway:/a:1/x"}) {
+    const Status refusal = Location::parse(text).status();
+    EXPECT_TRUE(refusal.is(Code::invalid_argument)) << text;
+    EXPECT_THAT(refusal.message(), testing::HasSubstr("not supported")) << text;
+  }
+}
+
+TEST(Location, ADirectoryMayStillHaveAColonInItsName) {
+  for (const char* text :
+       {"./s3:/x", "/backups/s3:/x", "daily/a:b", "2027-01-05T09:30:00+00:00", "monday-9:30/full"}) {
+    const Result<Location> location = Location::parse(text);
+    ASSERT_TRUE(location.ok()) << text;
+    EXPECT_TRUE(location->servers.empty()) << text;
+  }
+}
+
+}  // namespace
+}  // namespace spillway::storage
