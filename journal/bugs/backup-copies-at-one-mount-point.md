@@ -20,4 +20,19 @@ A file with a random id was rejected, since whoever mirrors the directory copies
 ## Cost, and what remains
 
 After a directory has moved to a new disk, its earlier backups take a `--forget`. The names of records have changed, which no release had.
-Disks still look alike under a backup server, if one is a block copy of the other, or if their file system keeps no time of birth.
+
+## Under backup servers
+
+There every birth was zero, which means unknown, and two zeros were taken for one disk. So the bug remained in 0.4.0.
+
+| Option | Outcome |
+|---|---|
+| Use the birth of the first server's directory | Each replaced disk would cost a `--forget` for every backup of that time |
+| Let a tombstone free only the record that `backup` wrote | Kept for unknown births (RC5). Alone, it asks for `--forget` after every copy that expires, and a copy still frees the original whose place it has taken |
+| Have each part write its directory's birth into its label | Chosen (RC4). One part that still has its birth makes an original, so a replaced disk costs nothing. A copy is known by its own birth, and its own tombstone frees it |
+
+`test/backup/test_copies_on_servers.py` has the tests.
+
+A block copy of a disk has its births too. That copy, and one without births at the original's path, cannot be told from the original, so no command has ever seen it as a copy.
+Nothing can keep the log of such a backup: copying leaves no trace at the source, and the log that it would need is written later. To keep all log until the operator's word would
+only move the question to someone who answers it by a script. We checked that the copy restores to its own end and that a later time is refused, and put it among the README's limits.

@@ -11,7 +11,9 @@ Both went by the parent of the name that was given.
 ## Fix
 
 The record has the place that the whole name leads to. A restore or a check that cannot open a link's backup tries that place, and a new backup takes its base from there.
-A backup server resolves its links by a new call. One that leads out of its directory still has to lie beside the bases.
+A backup server resolves its links by a new call. One that leads out of its directory has to lie beside the bases.
+Since 0.5.0 the server says so, and refuses to begin an incremental backup there, whose base would be lost when the link moves. To refuse every such link would have broken
+full backups and whole directories that operators have linked to another disk, which work.
 
 ## Tests
 

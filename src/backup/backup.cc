@@ -214,13 +214,25 @@ class BackupCoordinator {
     sum_ = sum;
   }
 
+  // BK5. A witness is given a head only once that is durable, so the next survey of the log ends after it.
+  Status ask_for_signed_head() {
+    if (!options_.find_signed_head) return {};
+    ASSIGN_OR_RETURN(log_end_, find_end_and_keepers(environment_, options_));
+    ASSIGN_OR_RETURN(signed_head_, options_.find_signed_head(log_end_.members, log_end_.lineage));
+    return {};
+  }
+
   // BL2. The end must lie beyond all that any store had applied when it was asked, and the newest page does
   // not tell how far that was: a page that is missing from a piece may have been freed later still. So the
   // keepers are asked, after the last piece has been copied. That also keeps BK1.
   Result<Lsn> choose_end() {
     std::vector<uint64_t> copies;
     for (const PartState& state : states_) copies.push_back(state.copy);
-    if (std::exchange(surveyed_copies_, copies) != copies) least_end_ = max_lsn;
+    if (copies != surveyed_copies_) {
+      RETURN_IF_ERROR(ask_for_signed_head());
+      surveyed_copies_ = std::move(copies);
+      least_end_ = max_lsn;
+    }
     const Lsn recorded = std::ranges::max(states_, {}, &PartState::recorded).recorded;
     if (recorded < least_end_) {
       // Any later answer will do as well. It is lower if a new writer has cut off what never became durable.
@@ -245,7 +257,8 @@ class BackupCoordinator {
                    .taken_at = next && next->tick.is_agreed ? next->tick.time.wall() : log_end_.latest_time,
                    .cluster_time = next ? next->tick.time : log_end_.cluster_time,
                    .keepers = log_end_.members,
-                   .cluster_directory = options_.cluster_directory};
+                   .cluster_directory = options_.cluster_directory,
+                   .signed_head = signed_head_};
   }
 
   Result<BackupSummary> seal_parts(Lsn earliest) {
@@ -312,6 +325,7 @@ class BackupCoordinator {
   LogEnd log_end_;  // What the keepers said last.
   std::vector<uint64_t> surveyed_copies_;
   Lsn least_end_ = max_lsn;
+  std::string signed_head_;
 
   PartState sum_;
   io::Instant moved_at_ = io::now();
@@ -321,7 +335,8 @@ class BackupCoordinator {
 
 // A link may be moved, so a backup takes its base from where it really lies, and is recorded there. The name
 // stays as it is if the servers differ, or if the operator has named a base that lies beside the link.
-Result<std::string> find_place_behind_link(const Destination& destination, const std::string& base) {
+Result<std::string> find_place_behind_link(const Destination& destination, const BackupOptions& options) {
+  const std::string& base = options.base;
   std::set<std::string> places;
   for (const auto& repository : destination.repositories) {
     ASSIGN_OR_RETURN(const bool is_link, repository->is_link(destination.path));
@@ -329,8 +344,8 @@ Result<std::string> find_place_behind_link(const Destination& destination, const
         (!base.empty() && repository->list(path_in(storage::parent_of_path(destination.path), base)).ok()))
       return destination.path;
     const Result<std::string> place = repository->resolve_links(destination.path);
-    if (may_pass(place.status())) return place.status();
-    places.insert(place.ok() ? *place : destination.path);  // A server of 0.3.0 cannot say.
+    if (may_pass(place.status()) || options.is_incremental) RETURN_IF_ERROR(place.status());
+    places.insert(place.ok() ? *place : destination.path);  // A full backup needs nothing beside it.
   }
   return places.size() == 1 ? *places.begin() : destination.path;
 }
@@ -354,7 +369,7 @@ Result<BackupSummary> take_backup(io::Environment& environment, const BackupOpti
                                   const ShowProgress& show) {
   ASSIGN_OR_RETURN(Destination destination,
                    open_destination(environment, options.location, patience_with_server));
-  ASSIGN_OR_RETURN(destination.path, find_place_behind_link(destination, options.base));
+  ASSIGN_OR_RETURN(destination.path, find_place_behind_link(destination, options));
   if (options.copies > destination.repositories.size()) {
     return error(Code::invalid_argument, "{} copies need as many backup servers", options.copies);
   }

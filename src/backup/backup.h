@@ -5,13 +5,16 @@
 //   BK2. It never starts over. After any fault, the same call goes on with the files that are there.
 //   BK3. If it succeeds, it has itself written or read every file that the backup needs.
 //   BK4. Before it ends, a majority of the keepers have its record, which they put in the archive (RT4).
+//   BK5. The head in its label is asked for once all pages are copied, and the backup ends after that head.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "backup/common/progress_meter.h"
 #include "io/environment.h"
+#include "log/protocol/lineage.h"
 #include "storage/placement/layout.h"
 
 namespace spillway::backup {
@@ -32,6 +35,9 @@ struct BackupOptions {
   // It gives up when nothing has been copied for so long.
   io::Duration patience = std::chrono::minutes(2);
   std::string cluster_directory;  // See BackupLabel.
+  // Gives the label's signed head, for the log that those keepers hold. Without it the label has none.
+  std::function<Result<std::string>(const std::vector<io::Address>& keepers, const log::Lineage&)>
+      find_signed_head;
 };
 
 struct BackupSummary {

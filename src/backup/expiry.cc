@@ -74,7 +74,7 @@ std::set<ClusterId> clusters_with_kept_backups(const ExpiryReport& report) {
 // BE7. One that cannot be left only keeps more log, and must not stop an expiry that is to make room.
 void leave_tombstones(const Destination& where, ClusterId cluster, const ExpiryOptions& options,
                       ExpiryReport& report) {
-  const uint32_t directory = checksum_of_path_and_birth(absolute_location(options.backups, where.path));
+  const std::string location = absolute_location(options.backups, where.path);
   std::set<Tombstone> tombstones;
   CatalogEntry* heir = nullptr;
   for (size_t index = 0; index < report.backups.size(); ++index) {
@@ -82,7 +82,8 @@ void leave_tombstones(const Destination& where, ClusterId cluster, const ExpiryO
     if (backup.plan.cluster != cluster) continue;
     if (report.fates[index] == BackupFate::kept) heir = &backup;
     if (report.fates[index] != BackupFate::expired) continue;
-    tombstones.insert({backup.plan.began_at, backup.plan.id, directory});
+    tombstones.insert(
+        {backup.plan.began_at, backup.plan.id, checksum_of_path(location) ^ backup.birth_in(location)});
     for (const Tombstone& inherited :
          backup.tombstones | std::views::reverse | std::views::take(most_inherited_tombstones))
       tombstones.insert(inherited);

@@ -55,24 +55,23 @@ class LogExpiry {
     return oldest_needed_log(report_.backups, report_.fates, cluster_, history, needs);
   }
 
-  bool has_whereabouts(const BackupRecord& record, Whereabouts whereabouts) const {
+  bool has_whereabouts(const StoredRecord& record, Whereabouts whereabouts) const {
     return !record.is_starting_mark() &&
            find_whereabouts(record, directories_, options_.forgotten) == whereabouts;
   }
 
   bool is_recorded(BackupId backup, uint32_t directory, std::optional<uint32_t> birth = {}) const {
-    return std::ranges::any_of(records_, [&](const BackupRecord& record) {
-      return record.backup == backup && record.directory == directory && (!birth || record.birth == *birth);
+    return std::ranges::any_of(records_, [&](const StoredRecord& record) {
+      return record.backup == backup && record.directory == directory && (!birth || record.is_of(*birth));
     });
   }
 
   void note_backup(const std::string& location, CatalogEntry backup) {
     backup.name = path_in(location, backup.name);
-    std::erase_if(backup.tombstones, [here = checksum_of_path_and_birth(location)](
-                                         const Tombstone& tombstone) { return tombstone.directory != here; });
     if (backup.plan.cluster != cluster_) return;
     BackupDirectory& directory = directories_[checksum_of_directory(location)];
-    directory.birth = birth_of_directory(location);
+    directory.path = checksum_of_path(location);
+    if (!storage::Location::names_servers(location)) directory.birth = birth_of_directory(location);
     directory.backups.push_back(std::move(backup));
   }
 
@@ -134,7 +133,7 @@ class LogExpiry {
     if (!are_all_recorded_from(listing_.files.front().name.start, records_) &&
         !options_.forgotten.contains(unrecorded_backups))
       missing.push_back({unrecorded_backups.backup});
-    for (const BackupRecord& record : records_) {
+    for (const StoredRecord& record : records_) {
       if (has_whereabouts(record, Whereabouts::missing)) missing.push_back(record);
     }
     return missing;
@@ -225,13 +224,14 @@ class LogExpiry {
   // Of the backups that were copied or moved to where they are, or that an earlier version took.
   Status add_records() const {
     const auto add = [&](const BackupRecord& record) {
-      return write_backup_record(archive_, cluster_, "expiry", {record}, &Repository::add_record);
+      return write_backup_record(archive_, cluster_, expiry_as_writer, {record}, &Repository::add_record);
     };
     for (const auto& [directory, found] : directories_) {
       for (const CatalogEntry& backup : found.backups) {
-        if (backup.has_ended() && !backup.is_link && !backup.has_expiry_mark &&
-            !is_recorded(backup.plan.id, directory, found.birth))
-          RETURN_IF_ERROR(add(BackupRecord::of(backup.plan, backup.point.history, backup.name)));
+        if (!backup.has_ended() || backup.is_link || backup.has_expiry_mark) continue;
+        BackupRecord record = BackupRecord::of(backup.plan, backup.point.history, backup.name);
+        record.birth = found.birth.value_or(backup.own_birth);
+        if (!is_recorded(backup.plan.id, directory, record.birth)) RETURN_IF_ERROR(add(record));
       }
     }
     return options_.forgotten.contains(unrecorded_backups)

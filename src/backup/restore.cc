@@ -116,7 +116,8 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
   const auto load = [&](storage::ExtentId extent, const std::vector<std::string>& images) {
     return load_extent(stores, extent, images);
   };
-  ASSIGN_OR_RETURN(const RestorePoint point, rebuild_pages(environment, parts, rebuild, load, show));
+  ASSIGN_OR_RETURN(RestorePoint point, rebuild_pages(environment, parts, rebuild, load, show));
+  point.signed_head = parts.front().label().signed_head;
   if (placement.is_spread()) placement.version = placement.restored_at = point.position;
   for (const LoadedStore& store : stores)
     RETURN_IF_ERROR(

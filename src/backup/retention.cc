@@ -180,16 +180,19 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
   return fates;
 }
 
-Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirectory& directories,
+Whereabouts find_whereabouts(const StoredRecord& record, const BackupsByDirectory& directories,
                              const std::set<CopyId>& forgotten) {
   CHECK(!record.is_starting_mark());
   bool is_gone = forgotten.contains(record.copy());
   if (const auto directory = directories.find(record.directory); directory != directories.end()) {
-    const bool is_same_disk = directory->second.birth == record.birth;
+    const bool is_same_disk = directory->second.birth.value_or(record.birth) == record.birth;
+    const auto proves_it = [&](const Tombstone& tombstone) {
+      return tombstone.backup == record.backup &&
+             record.ends_with(tombstone.directory ^ directory->second.path);
+    };
     for (const CatalogEntry& backup : directory->second.backups) {
       if (backup.plan.id == record.backup) return Whereabouts::present;
-      is_gone |= is_same_disk && !backup.is_link &&
-                 std::ranges::count(backup.tombstones, record.backup, &Tombstone::backup) > 0;
+      is_gone |= is_same_disk && !backup.is_link && std::ranges::any_of(backup.tombstones, proves_it);
     }
   }
   return is_gone ? Whereabouts::gone : Whereabouts::missing;

@@ -53,7 +53,8 @@ std::vector<BackupFate> decide_fates(const std::vector<CatalogEntry>& backups, c
                                      io::WallTime now, const SoundnessByName& findings = {});
 
 struct BackupDirectory {
-  uint32_t birth = 0;  // RC3.
+  uint32_t path = 0;              // checksum_of_path().
+  std::optional<uint32_t> birth;  // RC3. None on servers (RC4).
   std::vector<CatalogEntry> backups;
 };
 
@@ -63,7 +64,7 @@ using BackupsByDirectory = std::map<uint32_t, BackupDirectory>;
 enum class Whereabouts : uint8_t { present, missing, gone };
 
 // RT4. A copy in another directory changes nothing.
-Whereabouts find_whereabouts(const BackupRecord& record, const BackupsByDirectory& directories,
+Whereabouts find_whereabouts(const StoredRecord& record, const BackupsByDirectory& directories,
                              const std::set<CopyId>& forgotten);
 
 // RT5.

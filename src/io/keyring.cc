@@ -86,8 +86,12 @@ const PublicKey& Keyring::agreement_key_of(Principal principal) const {
   return public_keys_.at(raw(principal)).agreement;
 }
 
+const PublicKey& Keyring::signing_key_of(Principal principal) const {
+  return public_keys_.at(raw(principal)).signing;
+}
+
 bool Keyring::is_signed_by(Principal signer, Bytes message, Bytes signature) const {
-  return SigningKey::verify(public_keys_.at(raw(signer)).signing, message, signature);
+  return SigningKey::verify(signing_key_of(signer), message, signature);
 }
 
 Digest Keyring::secret_for(std::string_view purpose) const { return derive_key(bytes_of(seed_), purpose); }

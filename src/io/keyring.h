@@ -29,6 +29,7 @@ class Keyring {
   const PublicKey& agreement_key_of(Principal principal) const;
 
   PublicKey signing_key() const { return signing_key_.public_key(); }
+  const PublicKey& signing_key_of(Principal principal) const;
   std::string sign(Bytes message) const { return signing_key_.sign(message); }
   bool is_signed_by(Principal signer, Bytes message, Bytes signature) const;
 

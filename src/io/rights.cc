@@ -54,6 +54,8 @@ constexpr Grant grant_of(Right right) {
       return {"add to the archive", {storage}};
     case Right::manage_backups:
       return {"take, check or remove backups", {administrator, backup}};
+    case Right::read_witness:
+      return {"read a keeper's signed head", {database, administrator, backup}};
     case Right::use_witness:
       return {"read or replace the signed head", {database}};
     case Right::serve_reads:
@@ -95,7 +97,7 @@ std::optional<ServiceRule> rule_for(Service service) {
     case Service::witness_in_database:
       return {{database, Right::use_witness}};
     case Service::witness_in_storage:
-      return {{storage, Right::use_witness}};
+      return {{storage, Right::read_witness}};
     case Service::read_barrier:
       return {{database, Right::serve_reads}};
     case Service::tunnel:

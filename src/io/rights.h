@@ -58,6 +58,7 @@ enum class Right : uint8_t {
   archive_log,
   manage_backups,
   ask_status,
+  read_witness,
   use_witness,
   serve_reads,
   offer_tunnel,

@@ -172,6 +172,16 @@ def test_a_copy_that_no_command_has_seen_keeps_its_log(expire, tmp_path):
     assert has_first_log(tmp_path)
 
 
+def test_it_still_restores_to_its_own_end_and_a_later_time_is_refused(expire, tmp_path):
+    shutil.copytree(tmp_path / "monthly", tmp_path / "usb")
+    shutil.copytree(tmp_path / "daily/monday", tmp_path / "monthly/monday")
+    expire_in(tmp_path / "monthly", tmp_path / "archive")
+    question, source = "SELECT to_regclass('entry')", ["--from", tmp_path / "usb/january"]
+    assert restore_and_ask(question, *source)[1] == [(None,)]
+    refused, _ = restore_and_ask(question, *source, "--from-archive", tmp_path / "archive", "--accept-archive-end")
+    assert refused.returncode == 1 and "lacks the log" in refused.stderr
+
+
 @known_bug("over 100 expiries without the archive")
 def test_many_expiries_without_the_archive_ask_for_no_forget(expire, tmp_path):
     monthly = tmp_path / "monthly"

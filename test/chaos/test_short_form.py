@@ -71,5 +71,6 @@ def test_batches_and_their_feed_hold_while_pages_move(tmp_path):
     assert summary["payrolls"]["acknowledged"] > 0 and summary["memos"]
 
 
+@pytest.mark.slow
 def test_a_second_restore_leaves_no_seam_for_standby_reads_or_feeds(tmp_path):
     assert run_faults(tmp_path, ["restore_twice"], "--workloads", "feed")["feed"]["acknowledged"] > 0

@@ -32,8 +32,8 @@ std::string framed(Bytes body, uint32_t version) {
 }
 
 void read_backup_file(Bytes body) {
-  BackupLabel::decode(framed(body, 2)).status().ignore();
-  const std::string file = framed(body, 3);
+  for (const uint32_t earlier : {2U, 4U}) BackupLabel::decode(framed(body, earlier)).status().ignore();
+  const std::string file = framed(body, 5);
   if (const Result<BackupLabel> label = BackupLabel::decode(file); label.ok())
     CHECK(encode_fields(*label) == body);
   BackupPlan::decode(file).status().ignore();

@@ -23,7 +23,7 @@ CHANNEL_VERSION = 6
 ROLES = ["database", "storage", "memory", "administrator", "backup"]
 SERVICES = {"log": 1, "pages": 2, "memory": 3, "control": 4, "log_peer": 5, "page_peer": 6, "fleet": 7,
             "transfer_from_store": 8, "transfer_from_memory": 9,
-            "transfer_from_store": 8, "transfer_from_memory": 9}
+            "witness_in_storage": 24}
 _VERDICTS = {1: "accepted", 2: "not offered", 3: "no right", 4: "wrong address"}
 
 

@@ -1,20 +1,23 @@
 """A storage node that has been taken over cannot make up a user, or bring one back (docs/guide/security.md). Orders are in order_book_test.cc."""
 import contextlib
+import hashlib
 import itertools
 import json
 import os
 import secrets
 import shutil
 import signal
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
+from backup.tools import let_the_archive_catch_up
 from chaos.connection import Connection, Refused
 from harness import Cluster, eventually
-from harness.marks import known_bug
+from harness.intruder import Call, RoleFile
 from harness.operators_word import confirm, up_on_trust
 from storage.tools import command_of, start_by_hand, wait_for_checkpoint
 
@@ -393,6 +396,12 @@ def test_a_removed_node_stays_away_while_the_orders_are_ignored(start_cluster, t
     assert json.loads(roster.read_text())["intents"] == json.loads(before)["intents"]
 
 
+def restore_of(backup, *flags):
+    restored = Cluster(memory_nodes=0, standbys=0)
+    restored.run("restore", "--from", backup, *flags, *restored.flags())
+    return restored
+
+
 def test_users_outlive_a_restore_with_a_new_secret(start_cluster, tmp_path):
     cluster = start_cluster(standbys=0)
     cluster.sql("CREATE USER till PASSWORD 'a'")
@@ -403,7 +412,6 @@ def test_users_outlive_a_restore_with_a_new_secret(start_cluster, tmp_path):
         assert logs_in(restored, "till")
 
 
-@known_bug("users of a forged backup", case="no head")
 @pytest.mark.parametrize("shown", ["the true head", "no head"])
 def test_a_forged_user_does_not_come_to_life_in_a_restore(start_cluster, tmp_path, shown):
     cluster = start_cluster(memory_nodes=0, standbys=0)
@@ -417,7 +425,54 @@ def test_a_forged_user_does_not_come_to_life_in_a_restore(start_cluster, tmp_pat
     cluster.up()
     assert not logs_in(cluster, FORGED)
     cluster.run("backup", "--to", tmp_path / "backup")
-    restored = Cluster(memory_nodes=0, standbys=0)
-    restored.run("restore", "--from", tmp_path / "backup", *restored.flags())
-    with restored:
+    with restore_of(tmp_path / "backup") as restored:
         assert not logs_in(restored, FORGED)
+        assert logs_in(restored, "till")
+
+
+def test_nor_does_a_dropped_one_whose_old_head_the_pages_and_one_keeper_show(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0, log_limit="64MiB")
+    stop_and_replay = prepare_replay(cluster, tmp_path)
+    change_users(cluster)
+    stop_and_replay()
+    cluster.up()
+    cluster.run("backup", "--to", tmp_path / "backup")
+    with restore_of(tmp_path / "backup") as restored:
+        assert users_who_log_in(restored) == ["till"]
+
+
+@pytest.mark.parametrize("meanwhile", [pytest.param(lambda cluster: None, id="nothing"), change_secret])
+def test_the_archive_brings_the_users_of_its_time(start_cluster, tmp_path, meanwhile):
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive")
+    cluster.sql("CREATE USER dropped PASSWORD 'a'; CREATE USER changed PASSWORD 'a'")
+    cluster.run("backup", "--to", tmp_path / "backup")
+    cluster.run("down")
+    meanwhile(cluster)
+    cluster.up()
+    change_users(cluster)
+    cluster.sql("CREATE USER till PASSWORD 'a'")
+    let_the_archive_catch_up(cluster, "database-0", ["storage-0", "storage-1", "storage-2"])
+    with restore_of(tmp_path / "backup", "--from-archive", tmp_path / "archive", "--accept-archive-end") as restored:
+        assert users_who_log_in(restored) == ["till"]
+        eventually(lambda: restored.status()["health"] == "healthy")
+
+
+def test_a_backup_gets_its_head_beside_a_dead_keeper_and_without_etcd(start_cluster, tmp_path):
+    cluster = start_cluster(memory_nodes=0, standbys=0)
+    await_sealing(cluster)
+    head = Head(cluster.directory / "storage-1")
+    cluster.kill("storage-0")
+    cluster.signal("etcd-0", signal.SIGKILL)
+    cluster.run("backup", "--to", tmp_path / "backup")
+    assert head.text in (tmp_path / "backup/label").read_bytes()
+
+
+@pytest.mark.parametrize("role", ["backup", "administrator"])
+def test_whoever_takes_backups_may_read_a_keepers_head_but_not_replace_it(cluster, role):
+    await_sealing(cluster)
+    held = Head(cluster.directory / "storage-0").text
+    with Call(cluster, cluster.node("storage-0")["address"], "witness_in_storage", RoleFile(cluster, role)) as call:
+        assert call.ask(1, bytes(32))[1] == held
+        with pytest.raises(struct.error):  # It hangs up.
+            call.ask(1, hashlib.sha256(held).digest() + b"no head")
+    assert Head(cluster.directory / "storage-0").text == held

@@ -6,6 +6,7 @@
 
 #include "backup/format/fields.h"
 #include "backup/repository/archive_files.h"
+#include "backup/repository/backup_records.h"
 #include "storage/common/location.h"
 
 namespace spillway::backup {
@@ -188,7 +189,9 @@ Status PartWriter::seal(const PartEnd& end) {
                     std::move(lineage),
                     end.cluster_time,
                     end.keepers,
-                    end.cluster_directory};
+                    end.cluster_directory,
+                    end.signed_head,
+                    birth_of_directory(directory_)};
   ASSIGN_OR_RETURN(label.size_bytes, tidy_and_measure());
   // Names are not saved in order, so without this a power cut could keep the label and lose a piece.
   RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));

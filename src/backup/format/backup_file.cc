@@ -1,9 +1,9 @@
 // Sizes in brackets are in bytes. Numbers are little-endian, and checksums are CRC-32C.
 //
-// Every file has the same frame: `SPILLBAK`, the format version (4), which is 4, the body, zeros up to a
+// Every file has the same frame: `SPILLBAK`, the format version (4), which is 5, the body, zeros up to a
 // multiple of 4 KiB, the body's size (8), and a checksum of all the rest (4). Version 2, of 0.1.0 and 0.2.0,
 // is read too. Its label ends with the lineage, or before it. Version 3, of 0.3.0, differs only in that
-// nothing marks its unfinished parts.
+// nothing marks its unfinished parts. Its label, and that of version 4, of 0.4.0, lack the last two fields.
 #include "backup/format/backup_file.h"
 
 #include <algorithm>
@@ -16,7 +16,7 @@ namespace spillway::backup {
 namespace {
 
 constexpr Bytes backup_magic = "SPILLBAK";
-constexpr uint32_t backup_format_version = 4;
+constexpr uint32_t backup_format_version = 5;
 constexpr uint32_t oldest_backup_format_version = 2;  // Only its label differs.
 constexpr size_t trailer_bytes = sizeof(uint64_t) + sizeof(uint32_t);
 constexpr const char* draft_suffix = ".new";

@@ -21,8 +21,10 @@
 //                           which the backup ends, its size, the
 //                           names of all pieces and segments, the
 //                           log's lineage, the latest tick, the
-//                           keepers' addresses, and the cluster's
-//                           directory if up made it
+//                           keepers' addresses, the cluster's
+//                           directory if up made it, the signed
+//                           head, and the birth of the part's
+//                           directory
 //   expired                 Nothing. It marks a backup that is       By expire-backups
 //                           about to be removed
 //   outlived-<start>-<id>   Nothing. It is the tombstone of another  By expire-backups
@@ -151,8 +153,9 @@ const PieceName* BackupLabel::find_piece(storage::ExtentId extent) const {
 
 Result<BackupLabel> BackupLabel::decode(Bytes file) {
   ASSIGN_OR_RETURN(const Bytes body, body_of_backup_file(file));
-  ASSIGN_OR_RETURN(BackupLabel label, version_of_backup_file(file) == 2
-                                          ? decode_label_of_format_2(body)
+  const uint32_t version = version_of_backup_file(file);
+  ASSIGN_OR_RETURN(BackupLabel label, version < first_version_with_signed_head
+                                          ? decode_earlier_label(body, version)
                                           : decode_fields<BackupLabel>(body, "label of a backup"));
   if (!label.plan.is_valid() || !is_consistent(label)) {
     return error(Code::corrupt, "it is damaged: it contradicts itself");

@@ -114,6 +114,10 @@ struct BackupLabel {
   // Who can confirm the end of the archive, and where their keys are if `spillway up` made the cluster.
   std::vector<io::Address> keepers;
   std::string cluster_directory;
+  // The rest is empty or zero before format 5. The head of users and orders comes from the witnesses, so it
+  // shows whether a store has forged those rows (docs/internals/signed-head.md). Only a primary reads it.
+  std::string signed_head;
+  uint32_t birth = 0;  // Of the part's directory. A copy of that has another (RC4).
 
   log::TimelinePoint point() const { return lineage.point_at(position); }
   // The time for people, in whole milliseconds. It has every commit that was acknowledged a millisecond
@@ -124,7 +128,7 @@ struct BackupLabel {
   static Result<BackupLabel> decode(Bytes file);
   static auto fields(auto& l) {
     return std::tie(l.plan, l.position, l.taken_at, l.size_bytes, l.pieces, l.segments, l.lineage,
-                    l.cluster_time, l.keepers, l.cluster_directory);
+                    l.cluster_time, l.keepers, l.cluster_directory, l.signed_head, l.birth);
   }
 };
 

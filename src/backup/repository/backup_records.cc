@@ -59,6 +59,7 @@ Status list_records(Repository& repository, const Destination& archive, ClusterI
     if (!record) continue;
     StoredRecord& stored = records.try_emplace(key_of_record(*record), StoredRecord{*record}).first->second;
     stored.files.push_back({&repository, path_in(archive.path, name)});
+    stored.was_announced |= name.substr(prefix.size() + key_of_record(*record).size()) != expiry_as_writer;
   }
   return {};
 }
@@ -95,7 +96,7 @@ uint32_t birth_of_directory(const std::string& location) {
   if (storage::Location::names_servers(location) ||
       statx(AT_FDCWD, location.c_str(), 0, STATX_BTIME, &directory) != 0 ||
       (directory.stx_mask & STATX_BTIME) == 0)
-    return 0;
+    return unknown_birth;
   std::string birth = fmt::format("{}.{}", directory.stx_btime.tv_sec, directory.stx_btime.tv_nsec);
   // ext4 dates its root only to the second. The ids of some other file systems change with each mount.
   if (struct statfs disk{}; statfs(location.c_str(), &disk) == 0 && disk.f_type == EXT4_SUPER_MAGIC)
@@ -103,8 +104,8 @@ uint32_t birth_of_directory(const std::string& location) {
   return crc32c(birth);
 }
 
-uint32_t checksum_of_path_and_birth(const std::string& location) {
-  return checksum_of_directory(location.substr(start_of_path(location))) ^ birth_of_directory(location);
+uint32_t checksum_of_path(const std::string& location) {
+  return checksum_of_directory(location.substr(start_of_path(location)));
 }
 
 uint32_t checksum_of_directory(const std::string& location) {
@@ -115,6 +116,16 @@ BackupRecord BackupRecord::of(const BackupPlan& plan, log::TimelineId history, c
   const std::string directory = storage::parent_of_path(place);
   const uint32_t birth = plan.id == BackupId{} ? 0 : birth_of_directory(directory);
   return {plan.id, history, plan.began_at, checksum_of_directory(directory), birth, place};
+}
+
+bool StoredRecord::is_of(uint32_t copy_birth) const {
+  return birth == copy_birth || (was_announced && birth == unknown_birth && copy_birth == birth_of_original);
+}
+
+// Example: two disks take turns at one mount point, and each has a copy. If neither has a birth, they share one
+// record, and the expiry of one copy would free the log of the other.
+bool StoredRecord::ends_with(uint32_t copy_birth) const {
+  return is_of(copy_birth) && (was_announced || (birth != unknown_birth && birth != birth_of_undated_copy));
 }
 
 Status write_backup_record(const Destination& archive, ClusterId cluster, std::string_view writer,

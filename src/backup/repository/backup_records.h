@@ -6,6 +6,9 @@
 //        keeper writes one before its first log, unless the archive has log and no such mark.
 //   RC3. A directory is known by its path and its birth. Two disks that take turns at one mount point have
 //        the same path, and each may hold a copy of one backup.
+//   RC4. A server's lost disk is replaced as a matter of course, so there the directory's birth says nothing.
+//        Each backup's own birth is compared with its label instead, and one original part makes an original.
+//   RC5. A birth that is unknown is no proof. Then a tombstone frees only the record that `backup` announced.
 #pragma once
 
 #include "backup/repository/repository.h"
@@ -20,6 +23,14 @@ enum class MarkKind : uint8_t {
 };
 
 inline constexpr std::string_view backup_record_infix = ".backups-";
+
+// Besides these, a birth is a checksum of when a directory was made.
+inline constexpr uint32_t unknown_birth = 0;
+inline constexpr uint32_t birth_of_original = 1;      // RC4.
+inline constexpr uint32_t birth_of_undated_copy = 2;  // RC4, on a file system that has no births.
+
+// Who writes the records of copies, where a keeper puts its address.
+inline constexpr std::string_view expiry_as_writer = "expiry";
 
 // One copy of a backup, as the operator names it.
 struct CopyId {
@@ -61,13 +72,19 @@ struct StoredRecord : BackupRecord {
   };
 
   std::vector<File> files;
+  bool was_announced = false;  // By `backup`, through a keeper.
+
+  // Whether it stands for the copy with that birth, in its directory.
+  bool is_of(uint32_t copy_birth) const;
+  // RC5. Whether it is of no use once expiry has removed the copy with that birth from its directory.
+  bool ends_with(uint32_t copy_birth) const;
 };
 
 uint32_t checksum_of_directory(const std::string& location);
 // Without the servers, which may be spelled in many ways.
-uint32_t checksum_of_path_and_birth(const std::string& location);
-// RC3. Unlike a file with an id, no tool copies it along. Zero on backup servers, whose lost disks are
-// replaced as a matter of course, and where the file system does not say when a directory was made.
+uint32_t checksum_of_path(const std::string& location);
+// RC3. Unlike a file with an id, no tool copies it along. Unknown on backup servers (RC4), and where
+// the file system does not say when a directory was made.
 uint32_t birth_of_directory(const std::string& location);
 
 using WriteRecord = Status (Repository::*)(const std::string& path, const std::string& content);

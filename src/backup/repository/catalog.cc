@@ -4,6 +4,7 @@
 #include <set>
 
 #include "backup/format/backup_file.h"
+#include "backup/repository/backup_records.h"
 #include "backup/repository/outdated_parts.h"
 #include "storage/common/location.h"
 
@@ -103,6 +104,19 @@ void note_missing_files(const BackupLabel& label, const std::vector<std::string>
     entry.shards_lacking_pieces[label.plan.part].insert(storage::shard_of(piece.extent));
 }
 
+// RC4.
+Result<uint32_t> find_own_birth(const Destination& where, const std::string& directory,
+                                const std::vector<BackupLabel>& labels) {
+  uint32_t of_copy = unknown_birth;
+  for (const BackupLabel& label : labels) {
+    if (label.birth == unknown_birth) continue;
+    ASSIGN_OR_RETURN(const uint32_t birth, where.repositories[label.plan.part]->birth_of(directory));
+    if (birth == label.birth) return birth_of_original;
+    if (of_copy == unknown_birth) of_copy = birth == unknown_birth ? birth_of_undated_copy : birth;
+  }
+  return of_copy;
+}
+
 // Fills in what the labels say, if they make a backup that has ended (BL1).
 Status note_labels(const Destination& where, const std::string& directory,
                    const std::vector<ListedPart>& parts, FileCheck files, CatalogEntry& entry) {
@@ -141,6 +155,7 @@ Status note_labels(const Destination& where, const std::string& directory,
   entry.taken_at = labels.front().taken_at;
   entry.as_of = labels.front().as_of();
   entry.running_time = labels.front().cluster_time.running();
+  ASSIGN_OR_RETURN(entry.own_birth, find_own_birth(where, directory, labels));
   for (size_t index = 0; index < where.repositories.size(); ++index) entry.lost_parts.insert(index);
   for (const BackupLabel& label : labels) {
     entry.size_bytes += label.size_bytes;
@@ -259,10 +274,17 @@ Result<BackupPart> open_part_through_link(Repository& repository, const std::str
   ASSIGN_OR_RETURN(const bool is_link, repository.is_link(directory));
   if (!is_link) return part;
   const Result<std::string> place = repository.resolve_links(directory);
-  return place.ok() ? BackupPart::open(repository, *place) : part;
+  if (place.ok()) return BackupPart::open(repository, *place);
+  return error(may_pass(place.status()) ? place.status().code() : part.status().code(), "{}; {}",
+               part.status().message(), place.status().message());
 }
 
 }  // namespace
+
+uint32_t CatalogEntry::birth_in(const std::string& location_of_directory) const {
+  return storage::Location::names_servers(location_of_directory) ? own_birth
+                                                                 : birth_of_directory(location_of_directory);
+}
 
 Result<std::optional<CatalogEntry>> find_backup(const Destination& where, const std::string& directory,
                                                 FileCheck files) {

@@ -75,7 +75,10 @@ struct CatalogEntry {
   io::Duration running_time{};  // The cluster's.
   uint64_t size_bytes = 0;
   log::Lineage lineage;
+  uint32_t own_birth = 0;  // RC4.
 
+  // What tells it from other copies that have lain at the same place (RC3, RC4).
+  uint32_t birth_in(const std::string& location_of_directory) const;
   Lsn needs_log_from() const { return is_complete ? position : plan.began_at; }
   bool has_ended() const { return is_complete || lacks_only_a_label; }
   // Whether it is of the same history as `other`, and so can take its place once it is later. A timeline

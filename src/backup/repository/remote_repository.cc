@@ -35,6 +35,9 @@ class RemoteRepository final : public Repository {
   Result<std::string> resolve_links(const std::string& path) override {
     return ask<std::string>(RepositoryMessage::resolve_links, path);
   }
+  Result<uint32_t> birth_of(const std::string& directory) override {
+    return ask<uint32_t>(RepositoryMessage::birth_of, directory);
+  }
   Result<std::string> read(const std::string& path) override {
     return ask<std::string>(RepositoryMessage::read, path);
   }

@@ -56,10 +56,11 @@ struct PartEnd {
   page::ClusterTime cluster_time;  // See BackupLabel for these.
   std::vector<io::Address> keepers;
   std::string cluster_directory;
+  std::string signed_head;
 
   static auto fields(auto& e) {
-    return std::tie(e.command, e.copy, e.position, e.taken_at, e.cluster_time, e.keepers,
-                    e.cluster_directory);
+    return std::tie(e.command, e.copy, e.position, e.taken_at, e.cluster_time, e.keepers, e.cluster_directory,
+                    e.signed_head);
   }
 };
 
@@ -80,8 +81,10 @@ class Repository {
   // The pieces and segments of a part that has a label, in order, without those that have been cut short.
   virtual Result<std::vector<std::string>> list_whole_files(const std::string& directory) = 0;
   virtual Result<bool> is_link(const std::string& path) = 0;
-  // The same place without links. A server returns `path` itself if that place is outside its directory.
+  // The same place without links. A server fails if that place is outside its directory.
   virtual Result<std::string> resolve_links(const std::string& path) = 0;
+  // See birth_of_directory().
+  virtual Result<uint32_t> birth_of(const std::string& directory) = 0;
   virtual Result<std::string> read(const std::string& path) = 0;
   virtual Result<std::vector<std::string>> read_pages(const std::string& directory,
                                                       const PieceChain& chain) = 0;

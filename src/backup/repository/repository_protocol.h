@@ -26,6 +26,7 @@ enum class RepositoryMessage : io::MessageType {
   commit_part,
   add_record,
   resolve_links,
+  birth_of,
 
   result = 64,
   refusal,  // A Code and a text.

@@ -9,7 +9,8 @@
 //   Calls                                                                     Who may
 //   List a directory, or the whole files of a part; say whether a name is a   storage, backup, administrator
 //   link; read a file, the pages of an extent, some shards of a segment, or
-//   some shards of a file of the archive; resolve the links in a path
+//   some shards of a file of the archive; resolve the links in a path;
+//   give the birth of a directory
 //   Append to a file of the archive; sync one                                 storage
 //   Advance, seal or commit a part; check a shard; mark or remove a part;     backup, administrator
 //   remove a file of the archive; add or remove a record or a tombstone
@@ -42,6 +43,7 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
     case RepositoryMessage::list_whole_files:
     case RepositoryMessage::is_link:
     case RepositoryMessage::resolve_links:
+    case RepositoryMessage::birth_of:
       return io::Right::read_backups;
     case RepositoryMessage::append_to_archive:
     case RepositoryMessage::sync_archive:
@@ -92,7 +94,10 @@ Result<std::string> resolve_links_within(Repository& repository, const std::stri
     return error(Code::invalid_argument, "{} leads out of the server's directory", path);
   ASSIGN_OR_RETURN(const std::string root, repository.resolve_links(directory));
   ASSIGN_OR_RETURN(const std::string place, repository.resolve_links(directory + path));
-  return encode_fields(place.starts_with(root + '/') ? place.substr(root.size()) : path);
+  if (place.starts_with(root + '/')) return encode_fields(place.substr(root.size()));
+  return error(Code::invalid_argument,
+               "the link {} leads out of the server's directory, so no base can be found beside its target",
+               path);
 }
 
 }  // namespace
@@ -196,6 +201,8 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
       return call(&Repository::is_link, request);
     case RepositoryMessage::resolve_links:
       return resolve_links_within(repository_, directory_, request);
+    case RepositoryMessage::birth_of:
+      return call(&Repository::birth_of, request);
     case RepositoryMessage::read:
       return call(&Repository::read, request);
     case RepositoryMessage::read_pages:

@@ -110,6 +110,10 @@ Result<std::string> LocalRepository::resolve_links(const std::string& path) {
   return absolute_location(path, path);
 }
 
+Result<uint32_t> LocalRepository::birth_of(const std::string& directory) {
+  return birth_of_directory(directory);
+}
+
 // A part may have 100,000 files, so none is read as long as their sizes add up to that in the label.
 Result<std::vector<std::string>> LocalRepository::list_whole_files(const std::string& directory) {
   ASSIGN_OR_RETURN(std::vector<std::string> names, disk_.list(directory));

@@ -26,6 +26,7 @@ class LocalRepository : public Repository {
   Result<std::vector<std::string>> list_whole_files(const std::string& directory) override;
   Result<bool> is_link(const std::string& path) override { return disk_.is_link(path); }
   Result<std::string> resolve_links(const std::string& path) override;
+  Result<uint32_t> birth_of(const std::string& directory) override;
   Result<std::string> read(const std::string& path) override { return disk_.read_file(path); }
   Result<std::vector<std::string>> read_pages(const std::string& directory,
                                               const PieceChain& chain) override {

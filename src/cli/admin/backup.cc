@@ -7,6 +7,7 @@
 #include "backup/backup.h"
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore_source.h"
+#include "cluster/witnesses/backup_head.h"
 #include "storage/common/location.h"
 
 namespace spillway::cli {
@@ -95,6 +96,10 @@ Status back_up(Target& target, const BackupRequest& request) {
   if (target.local() != nullptr) options.cluster_directory = target.local()->directory();
   ASSIGN_OR_RETURN(options.base, name_of_base(request));
   ASSIGN_OR_RETURN(options.keepers, target.keepers());
+  options.find_signed_head = [&](const std::vector<io::Address>& keepers, const log::Lineage& lineage) {
+    return cluster::find_head_for_backup(target.environment(), target.cluster_id(), keepers,
+                                         target.etcd_endpoints(), lineage);
+  };
   ASSIGN_OR_RETURN(const backup::BackupSummary backup,
                    backup::take_backup(target.environment(), options, show_progress));
   fmt::print("{} holds the database as of {}, in {}{}.\n", request.location,

@@ -7,6 +7,7 @@
 #include "cli/admin/restore_source.h"
 #include "cli/local/create.h"
 #include "cli/node/unfinished_restore.h"
+#include "cluster/witnesses/backup_head.h"
 #include "io/real/directory_lock.h"
 #include "io/real/disk_call.h"
 
@@ -22,6 +23,9 @@ constexpr std::string_view lack_of_archive =
     "The new cluster has no archive of its log, so it cannot be restored to a chosen time. Once it runs, "
     "give "
     "it one with `spillway configure --archive PLACE`, and then take a full backup.";
+
+constexpr std::string_view lack_of_head =
+    "The backup has no signed head, so the new cluster believes the users that it finds. Look at pg_roles.";
 
 // The directory holds nothing before `fill` runs, and again if that fails.
 Status fill_or_empty(io::Disk& disk, const std::string& directory, absl::FunctionRef<Status()> fill) {
@@ -51,6 +55,12 @@ Status restore_cluster(io::Environment& environment, const backup::RestoreSource
   ASSIGN_OR_RETURN(const backup::RestorePoint point,
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(create_cluster(environment, manifest, point.position));
+  for (const cluster::NodeRecord& node : manifest.nodes(cluster::NodeKind::storage)) {
+    if (node.keeps_log)
+      RETURN_IF_ERROR(
+          cluster::leave_head_of_backup(environment, manifest.path(node.name), point.signed_head));
+  }
+  if (point.signed_head.empty()) fmt::print("{}\n", lack_of_head);
   if (manifest.settings().archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
              backup::format_time(point.as_of), manifest.directory());
@@ -88,6 +98,9 @@ Status restore_own_share(io::Environment& environment, const backup::RestoreOpti
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(keeps_log ? storage::Node::create(environment, node, keepers, point.position)
                             : backup::mark_as_restored(environment.disk(), node.directory, point.position));
+  if (keeps_log)
+    RETURN_IF_ERROR(cluster::leave_head_of_backup(environment, node.directory, point.signed_head));
+  if (keeps_log && point.signed_head.empty()) fmt::print("{}\n", lack_of_head);
   if (keeps_log && node.archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
              backup::format_time(point.as_of), point.position);

@@ -32,6 +32,7 @@ class Target {
 
   io::Environment& environment() { return environment_; }
   ClusterId cluster_id() const { return cluster_; }
+  const std::vector<io::Address>& etcd_endpoints() const { return etcd_endpoints_; }
   // Null for a cluster on separate machines.
   const Manifest* local() const { return manifest_ ? &*manifest_ : nullptr; }
 

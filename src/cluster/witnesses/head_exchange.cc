@@ -149,7 +149,7 @@ void HeadExchange::note(Peer& peer, std::string held) {
   peer.answer.has_answered = true;
   if (held == peer.held) return;
   peer.held = std::move(held);
-  peer.answer.head = head_in(peer.held);
+  peer.answer.note(peer.held);
 }
 
 bool HeadExchange::lacks_head(const Peer& peer) const {
@@ -210,7 +210,7 @@ Status HeadExchange::settle() {
 
   sql::Testimony testimony = quorum_.weigh(answers());
   testimony.trusts_all_rows = options_.trusts_all_rows;
-  if (!testimony.newest && !is_restored())
+  if (!testimony.newest && !testimony.restored && !is_restored())
     recall_former_seals(environment_, database_, options_.cluster, options_.etcd, options_.former_seals,
                         testimony);
   RETURN_IF_ERROR(seal_.settle(testimony));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/witnesses/witness.h"
+
 namespace spillway::cluster {
 namespace {
 
@@ -27,7 +29,22 @@ Tally count(Answers answers, WitnessKind kind, auto agrees) {
   return tally;
 }
 
+// WQ4.
+const RestoredHead* find_restored_head(Answers answers) {
+  for (const WitnessAnswer& answer : answers) {
+    const auto agrees = [&](const WitnessAnswer& other) { return other.restored == answer.restored; };
+    if (answer.restored && count(answers, keeper, agrees).most()) return &*answer.restored;
+  }
+  return nullptr;
+}
+
 }  // namespace
+
+void WitnessAnswer::note(Bytes held) {
+  has_answered = true;
+  head = head_in(held);
+  restored = RestoredHead::decode(held);
+}
 
 bool WitnessQuorum::holds(const WitnessAnswer& answer, sql::HeadCounter counter) const {
   return answer.head && answer.head->signer == signer && answer.head->counter >= counter &&
@@ -78,7 +95,12 @@ sql::Testimony WitnessQuorum::weigh(Answers answers) const {
     if (head.is_in(lineage) && (!testimony.newest || head.counter > testimony.newest->counter))
       testimony.newest = head;
   }
-  testimony.trusts_any_signer = !testimony.newest;
+  if (const RestoredHead* restored = testimony.newest ? nullptr : find_restored_head(answers)) {
+    testimony.restored = head_in(restored->head);
+    if (testimony.restored) testimony.former_signers.insert(testimony.restored->signer);
+    if (!restored->later_signer.empty()) testimony.former_signers.insert(restored->later_signer);
+  }
+  testimony.trusts_any_signer = !testimony.newest && !testimony.restored;
   return testimony;
 }
 

@@ -6,12 +6,14 @@
 //   WQ3. A head that the present key has not signed counts if a database node holds it. Its signer is trusted
 //        only if a majority of the keepers hold heads by that signer, so a former key stops counting as soon
 //        as the keepers have a head by the new one.
+//   WQ4. While no witness has a head of this log, the one that a restore has left with most keepers counts.
 #pragma once
 
 #include <optional>
 #include <span>
 #include <string>
 
+#include "cluster/witnesses/restored_head.h"
 #include "sql/catalog/seal.h"
 
 namespace spillway::cluster {
@@ -23,6 +25,10 @@ struct WitnessAnswer {
   bool has_answered = false;
   std::optional<sql::Head> head;
   bool is_own = false;  // The election has made sure that no liar has had the log abandon its point (EL8).
+  std::optional<RestoredHead> restored;  // In place of `head`.
+
+  // Takes in what the witness has said that it holds.
+  void note(Bytes held);
 };
 
 struct WitnessQuorum {

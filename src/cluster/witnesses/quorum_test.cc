@@ -106,5 +106,22 @@ TEST(WitnessQuorum, AFormerKeyIsTrustedOnlyWhileMostKeepersHoldItsHeads) {
   EXPECT_FALSE(testimony.trusts_any_signer);
 }
 
+TEST(WitnessQuorum, NoOneKeeperCanHideOrReplaceTheHeadOfARestore) {
+  const auto left_by_restore = [](uint64_t generation) {
+    WitnessAnswer answer{keeper};
+    answer.note(RestoredHead{sql::Head{{generation}}.sign(std::nullopt)}.encode());
+    return answer;
+  };
+  for (const WitnessAnswer& liar :
+       {WitnessAnswer{keeper, true}, left_by_restore(1), holding(keeper, 9, "its own")}) {
+    const sql::Testimony testimony =
+        make_quorum().weigh(Answers{liar, left_by_restore(2), left_by_restore(2)});
+    EXPECT_EQ(testimony.restored.value().counter.generation, 2);
+    EXPECT_FALSE(testimony.trusts_any_signer || testimony.former_signers.contains("its own"));
+  }
+  EXPECT_FALSE(
+      make_quorum().weigh(Answers{holding(keeper, 3), left_by_restore(2), left_by_restore(2)}).restored);
+}
+
 }  // namespace
 }  // namespace spillway::cluster

@@ -76,6 +76,8 @@ std::optional<sql::Head> head_in(Bytes held) {
   return head.ok() ? *std::move(head) : std::nullopt;
 }
 
+std::string path_of_head(const std::string& node_directory) { return node_directory + "/head"; }
+
 std::unique_ptr<WitnessClient> WitnessClient::of_node(io::Environment& environment, ClusterId cluster,
                                                       const io::Address& node, io::Service service) {
   return std::make_unique<NodeClient>(environment, cluster, node, service);
@@ -88,7 +90,7 @@ std::unique_ptr<WitnessClient> WitnessClient::of_etcd(io::Environment& environme
 
 std::shared_ptr<Witness> Witness::serve(io::Environment& environment, const std::string& directory,
                                         io::ChannelServer& server, io::Service service) {
-  std::shared_ptr<Witness> witness(new Witness(environment.disk(), directory + "/head"));
+  std::shared_ptr<Witness> witness(new Witness(environment.disk(), path_of_head(directory)));
   // One that cannot be read is as good as lost, and the primary brings another.
   Result<std::string> saved = environment.disk().read_file(witness->path_);
   if (saved.ok() && saved->size() <= sql::Head::max_bytes) witness->head_ = *std::move(saved);
@@ -116,6 +118,7 @@ Status Witness::answer(io::Channel& channel) {
   Decoder decoder(request.payload);
   const auto last_read = decoder.get<io::Digest>();
   const Bytes head = decoder.rest();
+  if (!head.empty()) RETURN_IF_ERROR(channel.require(io::Right::use_witness));
   // A disk that hangs holds up one caller, and the others are told that nothing has changed.
   if (!head.empty() && head.size() <= sql::Head::max_bytes && !is_saving_ && last_read == io::sha256(head_)) {
     is_saving_ = true;

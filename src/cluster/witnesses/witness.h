@@ -1,6 +1,6 @@
 // A witness remembers the signed head of users and orders (sql/catalog/head.h) outside the pages. Each keeper
 // and each database node is one, with a file in its directory, and so is etcd. A witness judges nothing: it
-// is a durable register that only database nodes may read or write.
+// is a durable register that only database nodes may write. A backup may read that of a keeper.
 //   WT1. It shows only what is on its disk.
 //   WT2. A write replaces only the value that its writer has last read. So a write that was held up cannot
 //        undo a later primary's.
@@ -18,6 +18,8 @@ namespace spillway::cluster {
 
 // None if what a witness holds is no head that this version can read.
 std::optional<sql::Head> head_in(Bytes held);
+
+std::string path_of_head(const std::string& node_directory);
 
 // A primary's connection to one witness. One task calls it.
 class WitnessClient {

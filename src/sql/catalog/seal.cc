@@ -140,7 +140,7 @@ Status Seal::settle_on(const View& view, const Testimony& testimony) {
 
 // The pages may have a newer head than any witness: that of a change which was never acknowledged.
 Result<std::optional<Head>> Seal::choose_head(const View& view, const Testimony& testimony) const {
-  std::optional<Head> chosen = testimony.newest;
+  std::optional<Head> chosen = testimony.newest ? testimony.newest : testimony.restored;
   RETURN_IF_ERROR(for_each_row(view, head_keys, [&](Bytes, Bytes text) -> Status {
     ASSIGN_OR_RETURN(std::optional<Head> stored, Head::parse(text));
     if (!stored || (testimony.newest && !stored->is_in(lineage_))) return {};

@@ -46,9 +46,11 @@ inline constexpr std::array sealed_keys{acl_keys, order_keys, account_keys};
 struct Testimony {
   std::optional<Head> newest;  // That the witnesses prove for this log.
   HeadCounter highest;         // Also of the heads that the log has abandoned.
+  // Without that, after a restore: the backup's head, of the former log. No earlier one counts.
+  std::optional<Head> restored;
   // A head in the pages counts if one of these has signed it, or the present key.
   std::set<std::string> former_signers;
-  // For a log that nobody remembers, as after a restore: a head counts whoever has signed it.
+  // For a log that nobody remembers, as that of a backup without a head: a head counts whoever has signed it.
   bool trusts_any_signer = false;
   // Decides on each row if there is no head at all. If it is empty, all count.
   std::function<Result<bool>(Bytes key, Bytes value)> counts_without_head;
