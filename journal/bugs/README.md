@@ -225,6 +225,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A new archive missed backups that had expired](backup-expired-backups-in-a-new-archive.md) |
 |  | [One `--forget` freed every absent copy](backup-forgetting-one-copy.md) |
 |  | [A new archive claimed to know the backups of 0.3.0](backup-new-archive-over-old-log.md) |
+|  | [`backup --to s3://bucket/x` made a local directory](backup-address-taken-for-a-path.md) |
 
 ## The pool and the trees
 
@@ -620,6 +621,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A serializable commit failed with `72000` although its history was kept](txn-commit-outrun-by-the-tail.md) |
 |  | [A table could not be dropped or truncated while a damaged page stopped the fold of a large commit](txn-drop-behind-a-damaged-fold.md) |
 |  | [Tests could fail by chance, and one red test keeps every fix from landing](simulation-tests-that-failed-by-chance.md) |
+|  | [The chaos suite's second restore accused a sound cluster](tests-restore-beside-standby-reads.md) |
+|  | [The load generator crashed under overload](bench-load-generator-without-a-connection.md) |
 
 ## Others
 
