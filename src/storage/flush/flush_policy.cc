@@ -156,12 +156,15 @@ double FlushPlan::bytes_per_second() const {
 FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, const StoreOptions& options) {
   FlushPlan plan = tidy_up(extents, idle);
   double highest = 0;
-  for (const FlushPlan& relief : {relieve_memory(extents, options), relieve_lag(extents, options),
-                                  relieve_disk(extents, options), reclaim_freed_pages(extents)}) {
+  const FlushPlan for_disk = relieve_disk(extents, options);
+  for (const FlushPlan& relief : {relieve_memory(extents, options), relieve_lag(extents, options), for_disk,
+                                  reclaim_freed_pages(extents)}) {
     if (!relief.extents.empty() && relief.pressure > plan.pressure) plan = relief;
     highest = std::max(highest, relief.pressure);
   }
   plan.pressure = highest;  // The flushes that are under way may be the ones that relieve it.
+  // A store that is behind has a full buffer, whose pressure would go on winning and add runs beyond the bound.
+  plan.fold |= for_disk.pressure >= 1;
 
   // The checkpoint stands still until repairs are durable.
   const auto repaired = best(extents, [](const ExtentSurvey& extent) { return extent.holds_repairs; });
