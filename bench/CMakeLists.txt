@@ -27,6 +27,9 @@ find_package(benchmark REQUIRED)
 add_executable(io_bench io/main.cc)
 target_link_libraries(io_bench PRIVATE spillway_io benchmark::benchmark)
 
+add_executable(redo_bench redo/main.cc)
+target_link_libraries(redo_bench PRIVATE spillway_page benchmark::benchmark)
+
 add_executable(sql_bench sql/main.cc)
 target_link_libraries(sql_bench PRIVATE spillway_sql_testing benchmark::benchmark mimalloc)
 

@@ -111,7 +111,7 @@ class Client {
 
   Status commit(log::Tail::Reservation& space, page::Page& page) {
     const Bytes bytes = group_.finish();
-    return page::apply(*page::RecordReader(bytes, tail_.append(space, bytes)).next(), page);
+    return page::apply_to_cache(*page::RecordReader(bytes, tail_.append(space, bytes)).next(), page);
   }
 
   const Settings& settings_;

@@ -23,6 +23,8 @@ MadeUpLog::MadeUpLog(io::Environment& environment, const storage::StoreOptions& 
       rows_(rows),
       batch_bytes_(std::min<size_t>(256 * KiB, store.buffer_bytes / 64)),
       versions_(pages),
+      before_(rows == 1 ? sizeof(uint64_t) : value_bytes, 'x'),
+      after_(before_),
       maker_(environment) {}
 
 bool MadeUpLog::is_right(const page::Page& page) const {
@@ -91,10 +93,9 @@ bool MadeUpLog::has_room() const {
 void MadeUpLog::add_format(std::string& groups) {
   const PageId page{formatted_pages_.load()};
   versions_[raw(page)] = next_lsn();
-  std::string value(rows_ == 1 ? sizeof(uint64_t) : value_bytes, 'x');
-  store(value.data(), balance_at(version(page)));
+  store(after_.data(), balance_at(version(page)));
   group_.begin_format(page, {});
-  for (uint64_t row = 0; row < rows_; ++row) group_.add_entry({bytes_of(key_of(row)), value});
+  for (uint64_t row = 0; row < rows_; ++row) group_.add_entry({bytes_of(key_of(row)), after_});
   finish_group(groups);
   ++formatted_pages_;
 }
@@ -106,8 +107,9 @@ void MadeUpLog::add_changes(std::string& groups) {
     const PageId page{first + random_.below(versions_.size() * (record + 1) / records_per_group - first)};
     const Lsn previous = std::exchange(versions_[raw(page)], next_lsn());
     group_.begin_change(page, previous, RootId{});
-    group_.update(bytes_of(key_of(raw(page) % rows_)), bytes_of(balance_at(previous)),
-                  bytes_of(balance_at(version(page))));
+    store(before_.data(), balance_at(previous));
+    store(after_.data(), balance_at(version(page)));
+    group_.update(bytes_of(key_of(raw(page) % rows_)), before_, after_);
   }
   finish_group(groups);
 }

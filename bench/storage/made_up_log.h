@@ -54,6 +54,8 @@ class MadeUpLog final : public storage::RedoSource {
   const uint64_t rows_;
   const size_t batch_bytes_;
   std::vector<Lsn> versions_;
+  std::string before_;  // The two values of a row that changes.
+  std::string after_;
   page::GroupBuilder group_;
   io::Random random_{1};
   io::Instant next_batch_due_;

@@ -27,7 +27,8 @@ bool RedoLoad::Expectation::is_met_by(const page::Page& actual) const {
   return actual.size() == rows_per_page;
 }
 
-RedoLoad::RedoLoad(log::Tail& tail, uint64_t pages, uint64_t hot_pages) : tail_(tail), hot_pages_(hot_pages) {
+RedoLoad::RedoLoad(log::Tail& tail, uint64_t pages, uint64_t hot_pages)
+    : tail_(tail), hot_pages_(hot_pages), before_(value_bytes, 'x'), after_(before_) {
   for (uint64_t page = 0; page < pages; ++page) pages_.push_back({.page = PageId{page}});
 }
 
@@ -52,8 +53,9 @@ Status RedoLoad::append_group() {
     Expectation& page = pages_[record * range + random_.below(spread)];
     const uint64_t row = page.changes % rows_per_page;
     group_.begin_change(page.page, page.version, RootId{});
-    group_.update(bytes_of(key_of(row)), bytes_of(balance_of(page.page, row, page.changes)),
-                  bytes_of(balance_of(page.page, row, page.changes + 1)));
+    store(before_.data(), balance_of(page.page, row, page.changes));
+    store(after_.data(), balance_of(page.page, row, page.changes + 1));
+    group_.update(bytes_of(key_of(row)), before_, after_);
     ++page.changes;
   }
   return append();

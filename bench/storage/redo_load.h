@@ -38,6 +38,8 @@ class RedoLoad {
   std::vector<Expectation> pages_;
   io::Random random_{1};
   page::GroupBuilder group_;
+  std::string before_;  // The two values of a row that changes.
+  std::string after_;
 };
 
 }  // namespace spillway::bench

@@ -1,5 +1,7 @@
 # A change whose redo does not apply is lost with the last cache that has its page
 
+[Redo that proves its result](../redo-proves-its-result.md) has since replaced this fix, and closed what it left.
+
 ## How it showed
 
 The developers suspected it, and an independent test of the operator's tools reproduced it. It flipped a bit in the primary's memory, and let a statement overwrite that byte. Nothing noticed for 30 s.
@@ -40,7 +42,7 @@ that turns the neighbour's key into this one, give the same record. These ways w
 
 ## Tests
 
-The last three of `test/operations/test_faults_in_memory.py`, and `PageTest.AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothers`. The update after two flipped bits, and the definition with a twin, are expected to fail.
+Those of `test/operations/test_faults_in_memory.py`. Two of them were expected to fail until the proof came.
 
 ## Cost
 

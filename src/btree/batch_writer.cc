@@ -90,10 +90,10 @@ Status BatchWriter::estimate_redo(std::span<const Mutation> batch) {
     const std::optional<Bytes> old_value = mutation.prior != nullptr ? mutation.prior->value : std::nullopt;
     new_bytes += old_value ? page::GroupBuilder::most_bytes_of_update(mutation.key, *old_value,
                                                                       mutation.value.value_or(""))
-                           : page::GroupBuilder::edit_overhead_bytes + cell_bytes;
+                           : page::Edit::most_overhead_bytes + cell_bytes;
     guessed_bytes = std::max(guessed_bytes, cell_bytes);
     unknown_values += mutation.prior == nullptr ? 1 : 0;
-    if (mutation.reuses_key) new_bytes += page::GroupBuilder::edit_overhead_bytes + mutation.key.size();
+    if (mutation.reuses_key) new_bytes += page::Edit::most_overhead_bytes + mutation.key.size();
     if (mutation.numbered_key != nullptr) {
       CHECK(numbered_ == nullptr && mutation.prior == nullptr);  // NK3.
       numbered_ = &mutation;
@@ -150,7 +150,7 @@ Status BatchWriter::pin_leaves(std::span<const Run* const> runs, PageGroup& grou
 
 std::optional<LeafChange> BatchWriter::write_redo(const Run& run, const page::Page* page, PageGroup& group) {
   if (run.needs_leaf() || shows_keys_of(page, run.mutations)) {
-    return write_leaf_redo(*page, run.mutations, group.redo());
+    return write_leaf_redo(workshop_.pool, *page, run.mutations, group.redo());
   }
   const std::optional<pool::LeafState> state = workshop_.pool.state_of_latched(run.leaf, run.sighting());
   if (!state || run.leeway_bytes > state->leeway_bytes) return std::nullopt;
@@ -164,7 +164,7 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
   const size_t most_redo_bytes = workshop_.tail.max_reservation_bytes();
   PageGroup group = workshop_.new_group(deadline_);
   RETURN_IF_ERROR(add_leaves(group));
-  const size_t header_bytes = sizeof(page::GroupHeader) + runs.size() * sizeof(page::RecordHeader);
+  const size_t header_bytes = sizeof(page::GroupHeader) + runs.size() * page::RecordHeader::most_bytes;
   RETURN_IF_ERROR(group.reserve_log(std::min(header_bytes + edit_bytes_, most_redo_bytes)));
 
   group.latch();

@@ -224,7 +224,7 @@ class Stages {
     run.record_offset = static_cast<uint32_t>(redo.size());
     const page::Page* const page = leaf->page.is_resident() ? &*leaf->page : nullptr;
     const std::optional<LeafChange> change = shows_keys_of(page, run.mutations)
-                                                 ? write_leaf_redo(*page, run.mutations, redo)
+                                                 ? write_leaf_redo(pool, *page, run.mutations, redo)
                                                  : write_blindly(pool, *leaf, page, run, redo);
     if (!change) return false;
     const size_t growth_bytes = leaf->growth_bytes + change->growth_bytes;
@@ -251,18 +251,20 @@ class Stages {
   }
 
   void change_and_release(pool::BufferPool& pool, Leaf& leaf, Merger& merger) {
+    bool has_changed = false;
     for (uint16_t index = leaf.first_run; index != none; index = runs_[index].next_of_leaf) {
       const Run& run = runs_[index];
       Group& group = groups_[run.batch];
       if (group.is_given_up || !run.change.has_record) continue;
-      if (!leaf.blind_bytes) group.redo.set_previous(run.record_offset, leaf.page->lsn());  // SB4.
+      if (std::exchange(has_changed, true))
+        group.redo.set_previous(run.record_offset, group.start, leaf.page->lsn());  // SB4.
       Decoder in(group.redo.end_records().substr(run.record_offset));
       const std::optional<page::Record> record = page::read_record(in, group.start + run.record_offset);
       CHECK(record.has_value());
       if (leaf.blind_bytes) {
         pool.note_blind_write(*record, *leaf.blind_bytes);
       } else {
-        CHECK_OK(page::apply(*record, *leaf.page));
+        CHECK_OK(page::apply_to_cache(*record, *leaf.page));
       }
       if (run.change.shrinks) merger.suggest_if_sparse(*leaf.page, run.mutations.front());
     }

@@ -136,7 +136,7 @@ bool CheckedPage::assign_image(PageId id, Bytes image) {
 }
 
 bool CheckedPage::format(const page::Record& record) {
-  if (!page::apply(record, page_).ok()) return false;
+  if (!page::apply_to_cache(record, page_).ok()) return false;
   update_checksums(all_blocks);
   return true;
 }
@@ -145,7 +145,7 @@ bool CheckedPage::apply(const page::Record& record, Guess guess) {
   Inspection inspection(*this, guess);
   const auto search = [&](const page::Edit& edit, const Page&) { return inspection.prepare_for(edit); };
   if (!inspection.prepare_to_write(page::holds_edits(record.kind) ? header_block : all_blocks) ||
-      !page::apply(record, page_, search).ok()) {
+      !page::apply_to_cache(record, page_, search).ok()) {
     return false;
   }
   update_checksums(inspection.written());

@@ -1,29 +1,12 @@
 #include "page/group_builder.h"
 
 #include <algorithm>
-#include <cstddef>
 
 #include "base/check.h"
 #include "page/page_editor.h"
 
 namespace spillway::page {
 namespace {
-
-// Bytes go with their size in front.
-size_t field_bytes(Bytes bytes) { return sizeof(uint16_t) + bytes.size(); }
-size_t field_bytes(const Plain auto& value) { return sizeof value; }
-char* put_field(char* out, const Plain auto& value) { return copy_bytes(out, bytes_of(value)); }
-char* put_field(char* out, Bytes bytes) {
-  return copy_bytes(put_field(out, static_cast<uint16_t>(bytes.size())), bytes);
-}
-
-// A hot leaf is latched meanwhile, and each call into the string would cost more than its field.
-void append_fields(std::string& to, const auto&... fields) {
-  const size_t start = to.size();
-  to.resize(start + (field_bytes(fields) + ...));
-  char* out = to.data() + start;
-  ((out = put_field(out, fields)), ...);
-}
 
 constexpr size_t stride_bytes = 32;
 
@@ -80,21 +63,19 @@ void GroupBuilder::reserve(size_t bytes) {
 void GroupBuilder::begin_record(PageId page, Lsn previous, RootId root, RecordKind kind) {
   end_record();
   record_start_ = bytes_.size();
-  Encoder(bytes_).put(RecordHeader{page, previous, root, 0, kind, 0});
+  write_record_header(Encoder(bytes_), {page, previous, root, kind});
 }
 
 void GroupBuilder::end_record() {
   if (record_start_ == 0) return;
-  const size_t record_bytes = bytes_.size() - record_start_;
-  CHECK(record_bytes <= max_record_bytes);
-  store(bytes_.data() + record_start_ + offsetof(RecordHeader, payload_size),
-        static_cast<uint16_t>(record_bytes - sizeof(RecordHeader)));
+  set_record_size(bytes_.data() + record_start_, bytes_.size() - record_start_);
   record_start_ = 0;
 }
 
 void GroupBuilder::begin_format(PageId page, const Shape& shape, const Ancestry& ancestry) {
   begin_record(page, no_lsn, shape.root, RecordKind::format);
-  append_fields(bytes_, ancestry.below, ancestry.above, Bytes(ancestry.boundary));
+  const auto boundary_size = static_cast<uint16_t>(ancestry.boundary.size());
+  Encoder(bytes_).put(ancestry.below).put(ancestry.above).put(boundary_size).put_raw(ancestry.boundary);
   write_shape(Encoder(bytes_), shape);
 }
 
@@ -104,45 +85,55 @@ void GroupBuilder::begin_change(PageId page, Lsn previous, RootId root) {
   begin_record(page, previous, root, RecordKind::change);
 }
 
-void GroupBuilder::insert(Bytes key, Bytes value) { append_fields(bytes_, EditKind::insert, key, value); }
+void GroupBuilder::insert(Bytes key, Bytes value) {
+  write_edit({.kind = EditKind::insert, .key = key, .after = value}, bytes_);
+}
 
 void GroupBuilder::erase(Bytes key, Bytes old_value) {
-  append_fields(bytes_, EditKind::erase, key, old_value);
+  write_edit({.kind = EditKind::erase, .key = key, .before = old_value}, bytes_);
 }
 
 void GroupBuilder::ensure_present(Bytes key, Bytes value) {
-  append_fields(bytes_, EditKind::ensure_present, key, value);
+  write_edit({.kind = EditKind::ensure_present, .key = key, .after = value}, bytes_);
 }
 
 void GroupBuilder::ensure_absent(Bytes key, Bytes presumed_value) {
-  append_fields(bytes_, EditKind::ensure_absent, key, presumed_value);
+  write_edit({.kind = EditKind::ensure_absent, .key = key, .before = presumed_value}, bytes_);
 }
 
 size_t GroupBuilder::most_bytes_of_update(Bytes key, Bytes old_value, Bytes new_value) {
   const size_t offset = cut_to_difference(old_value, new_value);
-  return edit_overhead_bytes + key.size() + old_value.size() + new_value.size() - 2 * offset;
+  return Edit::most_overhead_bytes + key.size() + old_value.size() + new_value.size() - 2 * offset;
 }
 
 void GroupBuilder::update(Bytes key, Bytes old_value, Bytes new_value) {
+  const uint32_t proof = proof_of(new_value);
   size_t offset = cut_to_difference(old_value, new_value);
 
   // A row may have a long text between its balance and its time of change.
-  const size_t gap_worth_a_patch = edit_overhead_bytes + key.size() + 16;
+  const size_t gap_worth_a_patch = Edit::most_overhead_bytes + key.size() + 12;
   for (size_t at = offset;
        old_value.size() == new_value.size() && at + gap_worth_a_patch < old_value.size();) {
     const size_t gap = common_prefix_size(old_value.substr(at), new_value.substr(at));
     if (gap >= gap_worth_a_patch) {
-      patch(key, offset, old_value.substr(offset, at - offset), new_value.substr(offset, at - offset));
+      const size_t size = at - offset;
+      write_edit(
+          {EditKind::patch, key, offset, old_value.substr(offset, size), new_value.substr(offset, size)},
+          bytes_);
       offset = at + gap;
     }
     at += gap + sizeof(uint64_t);
   }
-  patch(key, offset, old_value.substr(offset), new_value.substr(offset));
+  write_edit({EditKind::patch, key, offset, old_value.substr(offset), new_value.substr(offset), proof},
+             bytes_);
 }
 
-void GroupBuilder::patch(Bytes key, size_t offset, Bytes before, Bytes after) {
-  append_fields(bytes_, EditKind::patch, key, static_cast<uint16_t>(offset), before, after);
+void GroupBuilder::replace(Bytes key, Bytes old_value, Bytes new_value) {
+  if (old_value == new_value) return update(key, old_value, new_value);
+  write_edit({EditKind::patch, key, 0, old_value, new_value, proof_of(new_value)}, bytes_);
 }
+
+void GroupBuilder::mark_reuse(Bytes key) { write_edit({EditKind::patch, key}, bytes_); }
 
 void GroupBuilder::truncate(const Page& page, Bytes new_upper_fence) {
   begin_record(page.id(), page.lsn(), page.root(), RecordKind::truncate);
@@ -151,9 +142,9 @@ void GroupBuilder::truncate(const Page& page, Bytes new_upper_fence) {
 
 void GroupBuilder::free(PageId page) { begin_record(page, no_lsn, no_root, RecordKind::free); }
 
-void GroupBuilder::set_previous(size_t record_offset, Lsn previous) {
-  CHECK(record_offset + sizeof(RecordHeader) <= bytes_.size());
-  store(bytes_.data() + record_offset + offsetof(RecordHeader, previous), previous);
+void GroupBuilder::set_previous(size_t record_offset, Lsn start, Lsn previous) {
+  CHECK(record_offset + RecordHeader::least_bytes < bytes_.size());
+  page::set_previous(bytes_.data() + record_offset, start + record_offset, previous);
 }
 
 Bytes GroupBuilder::finish() {

@@ -11,9 +11,6 @@ namespace spillway::page {
 
 class GroupBuilder {
  public:
-  // The most that an edit adds to its key and its bytes.
-  static constexpr size_t edit_overhead_bytes = 9;
-
   GroupBuilder() { clear(); }
   void clear();
   // For a large group it also touches the memory, so that no page fault comes under the latches.
@@ -34,15 +31,17 @@ class GroupBuilder {
   // out long stretches in between, by writing several patches, which commute.
   void update(Bytes key, Bytes old_value, Bytes new_value);
   static size_t most_bytes_of_update(Bytes key, Bytes old_value, Bytes new_value);
-  // Before the update() of that key. See Edit::marks_reuse().
-  void mark_reuse(Bytes key) { patch(key, 0, {}, {}); }
+  // Logs both values whole, unless they are equal. So a store can take the new one whatever it holds.
+  void replace(Bytes key, Bytes old_value, Bytes new_value);
+  // Before either of the two, for the same key. See Edit::marks_reuse().
+  void mark_reuse(Bytes key);
 
   void truncate(const Page& page, Bytes new_upper_fence);
   void free(PageId page);
 
   // For the record that begins at that offset, if an earlier group that had no place yet has changed its
-  // page.
-  void set_previous(size_t record_offset, Lsn previous);
+  // page. This group has got its place at `start`.
+  void set_previous(size_t record_offset, Lsn start, Lsn previous);
 
   size_t size() const { return bytes_.size(); }
   bool is_empty() const { return size() == sizeof(GroupHeader); }
@@ -58,7 +57,6 @@ class GroupBuilder {
  private:
   void begin_record(PageId page, Lsn previous, RootId root, RecordKind kind);
   void end_record();
-  void patch(Bytes key, size_t offset, Bytes before, Bytes after);
 
   std::string bytes_;
   size_t record_start_ = 0;  // Zero when no record is open.

@@ -4,7 +4,6 @@
 #include "base/checksum.h"
 #include "base/testing/status_matchers.h"
 #include "io/random.h"
-#include "page/page_editor.h"
 #include "page/testing/redo_story.h"
 
 namespace spillway::page {
@@ -78,7 +77,7 @@ TEST_F(PageTest, AnImageOfALaterFormatIsRefusedAsSuch) {
 TEST_F(PageTest, AFreedPageKeepsNothingButItsVersion) {
   const Lsn before = page.lsn();
   redo.free(id);
-  EXPECT_EQ(redo.size(), sizeof(GroupHeader) + sizeof(RecordHeader));
+  EXPECT_EQ(redo.size(), sizeof(GroupHeader) + RecordHeader::least_bytes);
   story.apply_to(page);
   EXPECT_EQ(page.kind(), Kind::free);
   EXPECT_EQ(page.size(), 0);
@@ -183,37 +182,6 @@ TEST_F(PageTest, HalfOfARecordIsNeverVisible) {
   redo.erase("keyb", "not what it holds");
   EXPECT_CODE(apply(story.next_record(), page), Code::corrupt);
   EXPECT_EQ(page.kind(), Kind::blank);
-}
-
-TEST_F(PageTest, AQuarantinedPageTakesAnEditOfADamagedValueUnlessThatMayBeAnothers) {
-  const auto takes = [&](Page copy, Bytes damage) {
-    redo.begin_change(copy);
-    redo.update("keya", std::string(400, 'a').replace(9, damage.size(), damage), std::string(400, '!'));
-    EXPECT_FALSE(apply_or_quarantine(story.next_record(), copy).ok());
-    EXPECT_TRUE(copy.is_quarantined());
-    return copy.value(0) == std::string(400, '!');
-  };
-  EXPECT_TRUE(takes(page, "?"));
-  EXPECT_TRUE(takes(page, std::string(64, '?')));
-
-  Page zeroed = page;  // The patch has only the first byte, so it would leave the others as they were.
-  redo.begin_change(zeroed);
-  redo.update("keya", std::string(400, '\0'), "7" + std::string(399, '\0'));
-  EXPECT_FALSE(apply_or_quarantine(story.next_record(), zeroed).ok());
-  EXPECT_EQ(zeroed.value(0), page.value(0));
-
-  zeroed = page;  // Likewise if that byte has lost only one bit.
-  ASSERT_TRUE(PageEditor(zeroed).splice(0, 0, 1, "@"));
-  redo.begin_change(zeroed);
-  redo.update("keya", std::string(400, '\0'), "7" + std::string(399, '\0'));
-  EXPECT_FALSE(apply_or_quarantine(story.next_record(), zeroed).ok());
-  EXPECT_EQ(zeroed.value(0).front(), '@');
-
-  redo.begin_change(page);
-  redo.erase("keya", std::string(400, 'b'));  // The damage was to a key.
-  EXPECT_FALSE(apply_or_quarantine(story.next_record(), page).ok());
-  EXPECT_EQ(page.key(0), "keya");
-  EXPECT_FALSE(takes(page, "?"));  // It has missed a change.
 }
 
 TEST_F(PageTest, VerifyRefusesAnyFlippedByteAnotherPageAndAnotherVersion) {

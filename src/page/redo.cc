@@ -1,7 +1,21 @@
-// The layout of redo, beside the headers of groups and records in redo.h.
+// The layout of redo, beside the header of a group in redo.h.
 //
 // In a group of any kind but 0, a preamble comes before the records: a size (2), and so many bytes that
 // change no page. Kind 1 is a tick.
+//
+// A record is a header and a payload. The header is short if it can be:
+//
+//   Field         Bytes   Meaning
+//   page          4
+//   size          2       Of the whole record
+//   root          1       Its lowest byte
+//   sizes, kind   1       From the lowest bit: the size of the rest of the root in 2, that of `previous` in 3,
+//                         and the kind in 3
+//   previous      0 to 7  Twice the version. If it is odd, half of it is the distance back from this record
+//   root          0 to 3  The rest of it
+//
+// Otherwise it is `page (8), previous (8), root (4), payload_size (2), kind (1), zero (1)`. That is known by
+// its eighth byte, which names no kind.
 //
 // `previous` is the version that the page must have, so a gap or a repeat is detected. A format has none, so
 // there it is zero. In a change record, `root` names the tree if the edits are to the rows of a leaf, and is
@@ -19,26 +33,84 @@
 //                                                              *free*, and every tier may forget it. Needs
 //                                                              no earlier version
 //
-// An edit begins with `kind (1), key_size (2), key`:
-//
-//   Kind                                 Goes on with
-//   1, insert                            size (2), value
-//   2, erase                             size (2), old value
-//   3, patch                             offset (2), size (2), old bytes, size (2), new bytes
-//   4, ensure present; 5, ensure absent  As 1 and 2, but they apply whatever the leaf holds for the key
-//
-// A patch of no bytes at offset 0 may come before a key's other patches. It changes nothing, and tells the
-// primary that the transaction had erased that key before it wrote it (transactions.md).
+// edit.cc has the layout of an edit.
 #include "page/redo.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
 
 #include "base/checksum.h"
 
 namespace spillway::page {
+namespace {
+
+// It leaves room for any distance that set_previous() may put there.
+constexpr size_t least_previous_bytes = 4;
+constexpr uint64_t versions_of_a_short_header = uint64_t{1} << 55;
+
+size_t bytes_for(uint64_t number) { return (std::bit_width(number) + 7) / 8; }
+
+}  // namespace
+
+std::optional<RecordHeader> read_record_header(Bytes bytes, Lsn lsn) {
+  if (bytes.size() < RecordHeader::least_bytes || bytes.size() < size_of_header(bytes)) return std::nullopt;
+  if (!load<ShortHeader>(bytes.data()).is_really_long()) return decode_short_header(bytes.data(), lsn);
+  const auto all = load<LongHeader>(bytes.data());
+  if (!is_known(all.kind)) return std::nullopt;
+  return RecordHeader{all.page, all.previous, all.root, all.kind, sizeof all, all.payload_size};
+}
+
+void write_record_header(Encoder out, const RecordHeader& header) {
+  if (raw(header.page) > UINT32_MAX || raw(header.previous) >= versions_of_a_short_header ||
+      header.payload_size > UINT16_MAX - RecordHeader::most_bytes) [[unlikely]] {
+    const LongHeader all{header.page, header.previous, header.root, header.payload_size, header.kind, 0};
+    CHECK(load<ShortHeader>(bytes_of(all).data()).is_really_long());  // E6.
+    out.put(all);
+    return;
+  }
+  const uint64_t previous = 2 * raw(header.previous);
+  const size_t previous_bytes =
+      std::max(bytes_for(previous), replaces_page(header.kind) ? 0 : least_previous_bytes);
+  const uint32_t more_of_root = raw(header.root) >> 8;
+  ShortHeader start{.page = static_cast<uint32_t>(header.page),
+                    .lowest_of_root = static_cast<uint8_t>(header.root),
+                    .more_root_bytes = static_cast<uint8_t>(bytes_for(more_of_root)),
+                    .previous_bytes = static_cast<uint8_t>(previous_bytes),
+                    .kind = raw(header.kind)};
+  start.record_size = static_cast<uint16_t>(start.size() + header.payload_size);
+  std::array<char, RecordHeader::most_bytes> bytes;
+  store(bytes.data(), start);
+  store(bytes.data() + sizeof start, previous);
+  store(bytes.data() + sizeof start + previous_bytes, more_of_root);
+  out.put_raw({bytes.data(), start.size()});
+}
 
 void write_record(Encoder out, const Record& record) {
-  const auto payload_size = static_cast<uint16_t>(record.payload.size());
-  out.put(RecordHeader{record.page, record.previous, record.root, payload_size, record.kind, 0});
+  write_record_header(out, {.page = record.page,
+                            .previous = record.previous,
+                            .root = record.root,
+                            .kind = record.kind,
+                            .payload_size = static_cast<uint16_t>(record.payload.size())});
   out.put_raw(record.payload);
+}
+
+void set_record_size(char* header, size_t size) {
+  CHECK(size < max_record_bytes);
+  if (load<ShortHeader>(header).is_really_long())
+    return store(header + offsetof(LongHeader, payload_size),
+                 static_cast<uint16_t>(size - sizeof(LongHeader)));
+  store(header + offsetof(ShortHeader, record_size), static_cast<uint16_t>(size));
+}
+
+// The new version may need more bytes than the old one, but its distance does not.
+void set_previous(char* header, Lsn lsn, Lsn previous) {
+  const auto start = load<ShortHeader>(header);
+  if (start.is_really_long()) return store(header + offsetof(LongHeader, previous), previous);
+  const uint64_t distance = 2 * (lsn - previous) + 1;
+  CHECK(previous < lsn && bytes_for(distance) <= start.previous_bytes);
+  std::memcpy(header + sizeof start, &distance, start.previous_bytes);
 }
 
 void write_group_header(GroupKind kind, std::string& group) {

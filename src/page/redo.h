@@ -6,6 +6,8 @@
 //   E4. Readers accept any bytes: what is malformed ends the reading and is reported.
 //   E5. A group of any kind but `plain` begins with a preamble, which changes no page and says its own size.
 //       So a new kind, such as one that marks a commit, concerns only those who look for it.
+//   E6. Each record and each edit says which form it has. So one that an earlier release wrote can be read
+//       wherever it lies, and nobody needs to know which part of the log it came from.
 #pragma once
 
 #include <cstdint>
@@ -16,6 +18,7 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "page/edit.h"
 #include "page/record_kind.h"
 
 namespace spillway::page {
@@ -31,16 +34,48 @@ struct GroupHeader {
   GroupKind kind : 4;
 };
 
+static_assert(sizeof(GroupHeader) == 8);
+
 struct RecordHeader {
+  // So many bytes say how long the header is, and every record has them.
+  static constexpr size_t least_bytes = 8;
+  static constexpr size_t most_bytes = 24;
+
+  PageId page{};
+  Lsn previous{};  // The page's version before this record; no_lsn for a format.
+  RootId root{};
+  RecordKind kind{};
+  uint8_t size = 0;  // Of the header, as it was read.
+  uint16_t payload_size = 0;
+};
+
+// For a page or a version that the short header has no room for. Up to 0.4.0, every record had this one.
+struct LongHeader {
   PageId page;
-  Lsn previous;  // The page's version before this record; no_lsn for a format.
+  Lsn previous;
   RootId root;
   uint16_t payload_size;
   RecordKind kind;
   uint8_t reserved;
 };
 
-static_assert(sizeof(GroupHeader) == 8 && sizeof(RecordHeader) == 24 && Plain<RecordHeader>);
+// What every other record begins with. Then come `previous` and the higher bytes of the root.
+struct ShortHeader {
+  uint32_t page;
+  uint16_t
+      record_size;  // With the header, so that a scan finds the next record before it has decoded this one.
+  uint8_t lowest_of_root;
+  // These share their byte with the highest of a long header's page, which is all zeros or all ones.
+  uint8_t more_root_bytes : 2;
+  uint8_t previous_bytes : 3;
+  uint8_t kind : 3;
+
+  bool is_really_long() const { return kind == 0 || kind == 7; }
+  size_t size() const { return sizeof(ShortHeader) + previous_bytes + more_root_bytes; }
+};
+
+static_assert(sizeof(LongHeader) == RecordHeader::most_bytes && Plain<LongHeader>);
+static_assert(sizeof(ShortHeader) == RecordHeader::least_bytes && Plain<ShortHeader>);
 
 struct Record {
   PageId page{};
@@ -48,21 +83,81 @@ struct Record {
   Lsn previous{};
   RootId root{};  // For those who scan the log. apply() does not need it.
   RecordKind kind{};
+  uint8_t header_size = 0;  // If it comes from read_record(). The header then lies just before the payload.
   Bytes payload;
 
-  size_t encoded_size() const { return sizeof(RecordHeader) + payload.size(); }
+  size_t encoded_size() const { return header_size + payload.size(); }
+  Bytes encoded() const { return {payload.data() - header_size, encoded_size()}; }
 };
 
-// Reads the record that `in` begins with, and that lies at `lsn` in the log.
-inline std::optional<Record> read_record(Decoder& in, Lsn lsn) {
-  const auto header = in.get<RecordHeader>();
-  const Bytes payload = in.get_raw(header.payload_size);
-  if (!is_known(header.kind)) in.fail();
-  if (!in.ok()) return std::nullopt;
-  return Record{header.page, lsn, header.previous, header.root, header.kind, payload};
+// For those who fetch a record in steps. `start` has at least RecordHeader::least_bytes. Neither result is
+// beyond the record's end. The second is final once `start` is that long.
+inline size_t size_of_header(Bytes start) {
+  const auto header = load<ShortHeader>(start.data());
+  return header.is_really_long() ? sizeof(LongHeader) : header.size();
+}
+inline size_t least_size_of_record(Bytes start) {
+  const auto header = load<ShortHeader>(start.data());
+  if (!header.is_really_long()) return header.record_size;
+  if (start.size() < sizeof(LongHeader)) return sizeof(LongHeader);
+  return sizeof(LongHeader) + load<LongHeader>(start.data()).payload_size;
 }
 
+// The number in the `size` bytes before `end`. It is at most 7, and the 8 bytes before `end` can be read.
+inline uint64_t number_before(const char* end, size_t size) {
+  return load<uint64_t>(end - sizeof(uint64_t)) >> 8 >> (56 - 8 * size);
+}
+
+// Of a record that lies at `lsn` in the log. Nothing if it is malformed. It reads no further than the header
+// says that the record goes.
+[[gnu::always_inline]] inline std::optional<RecordHeader> decode_short_header(const char* bytes, Lsn lsn) {
+  const auto start = load<ShortHeader>(bytes);
+  const auto kind = static_cast<RecordKind>(start.kind);
+  if (!is_known(kind) || start.record_size < start.size()) [[unlikely]]
+    return std::nullopt;
+  const char* const end = bytes + start.size();
+  const uint64_t previous = number_before(end - start.more_root_bytes, start.previous_bytes);
+  const uint64_t root = number_before(end, start.more_root_bytes) << 8 | start.lowest_of_root;
+  return RecordHeader{.page = PageId{start.page},
+                      .previous = Lsn{previous % 2 == 0 ? previous / 2 : raw(lsn) - previous / 2},
+                      .root = static_cast<RootId>(root),
+                      .kind = kind,
+                      .size = static_cast<uint8_t>(start.size()),
+                      .payload_size = static_cast<uint16_t>(start.record_size - start.size())};
+}
+
+// Reads the header that `bytes` begins with, of a record that lies at `lsn` in the log.
+std::optional<RecordHeader> read_record_header(Bytes bytes, Lsn lsn);
+
+// Reads the record that `in` begins with, and that lies at `lsn` in the log.
+[[gnu::always_inline]] inline std::optional<Record> read_record(Decoder& in, Lsn lsn) {
+  const Bytes rest = in.rest();
+  if (rest.size() >= RecordHeader::least_bytes) [[likely]] {
+    const auto start = load<ShortHeader>(rest.data());
+    if (start.is_really_long()) [[unlikely]] {
+      if (const auto all = in.get<LongHeader>(); in.ok() && is_known(all.kind)) {
+        const Bytes payload = in.get_raw(all.payload_size);
+        if (in.ok()) return Record{all.page, lsn, all.previous, all.root, all.kind, sizeof all, payload};
+      }
+    } else if (start.record_size <= rest.size()) [[likely]] {
+      if (const std::optional<RecordHeader> header = decode_short_header(rest.data(), lsn)) [[likely]] {
+        const Bytes payload(in.get_raw(start.record_size).data() + header->size, header->payload_size);
+        return Record{header->page, lsn, header->previous, header->root, header->kind, header->size, payload};
+      }
+    }
+  }
+  in.fail();
+  return std::nullopt;
+}
+
+// Both choose the shortest header.
+void write_record_header(Encoder out, const RecordHeader& header);
 void write_record(Encoder out, const Record& record);
+
+// These change a header where it lies, and keep its size. The record is at `lsn`, and `previous` is within
+// 2 GiB of that.
+void set_record_size(char* header, size_t size);
+void set_previous(char* header, Lsn lsn, Lsn previous);
 
 // `group` begins with room for its header.
 void write_group_header(GroupKind kind, std::string& group);
@@ -79,7 +174,7 @@ class RecordReader {
  public:
   RecordReader(Bytes groups, Lsn start) : groups_(groups), end_of_group_(start) {}
 
-  std::optional<Record> next() {
+  [[gnu::always_inline]] std::optional<Record> next() {
     while (records_.at_end()) {
       if (groups_.at_end() || !records_.ok()) return std::nullopt;
       const auto header = groups_.get<GroupHeader>();
@@ -99,36 +194,6 @@ class RecordReader {
   Decoder records_{Bytes()};
   Lsn end_of_group_;
 };
-
-// At `offset` in the value of `key`, `before` became `after`. An insert has only an `after` and an
-// erase only a `before`: the whole value.
-struct Edit {
-  // A patch of no bytes at the start of a value changes nothing. It says that the key was erased and written
-  // again by one transaction.
-  bool marks_reuse() const {
-    return shape_of(kind).is_patch() && offset == 0 && before.empty() && after.empty();
-  }
-
-  EditKind kind{};
-  Bytes key;
-  size_t offset = 0;
-  Bytes before;
-  Bytes after;
-  Lsn lsn = no_lsn;  // Of its record, if it comes from a walk through the history.
-};
-
-// Reads the next edit of a change record's payload; nothing at its end, or if `in` fails.
-inline std::optional<Edit> read_edit(Decoder& in) {
-  if (in.at_end()) return std::nullopt;
-  Edit edit{.kind = in.get<EditKind>()};
-  edit.key = in.get_raw(in.get<uint16_t>());
-  const EditShape shape = shape_of(edit.kind);
-  if (!shape.is_known()) in.fail();
-  if (shape.is_patch()) edit.offset = in.get<uint16_t>();
-  if (shape.key_existed) edit.before = in.get_raw(in.get<uint16_t>());
-  if (shape.key_remains) edit.after = in.get_raw(in.get<uint16_t>());
-  return in.ok() ? std::optional(edit) : std::nullopt;
-}
 
 // Where the history of a formatted leaf's keys goes on: at the record `below` for keys less than
 // `boundary`, and at `above` for the others. Only a merge has both.

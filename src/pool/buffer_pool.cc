@@ -301,6 +301,8 @@ KeptPage BufferPool::keep(PageId id) {
 
 void BufferPool::guard_tree(RootId root) { parts_->digests.guard(root); }
 
+bool BufferPool::is_guarded(RootId root) const { return parts_->digests.is_guarded(root); }
+
 void BufferPool::stop_guarding_tree(RootId root, bool lives_on) {
   parts_->digests.stop_guarding(root);
   if (lives_on) parts_->digests.forget_leaves_of(root);

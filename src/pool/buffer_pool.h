@@ -163,6 +163,7 @@ class BufferPool {
   // and from storage unless this pool has had them before.
   void guard_tree(RootId root);
   void stop_guarding_tree(RootId root, bool lives_on);
+  bool is_guarded(RootId root) const;
 
   // No memory node is sent this page or its redo, until it is freed. While the refill is held, none is sent
   // a page that this primary has not touched: that leaves time to find those that are to be withheld.

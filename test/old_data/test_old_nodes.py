@@ -49,16 +49,20 @@ def test_a_keeper_is_away_at_the_first_start_and_a_power_cut_follows(old, tmp_pa
 
 
 @needs_root
-@pytest.mark.parametrize("old", ["f4e54188-stopped"], indirect=True)
+@pytest.mark.parametrize("old", ["f4e54188-stopped", "2e74e7a8-stopped"], indirect=True)
 def test_upgraded_directories_have_versions_that_no_earlier_release_reads(old):
     def versions():
         offsets = {"storage-*/log/control": 4, "storage-*/pages/manifest-?": 16}
         return {file: file.read_bytes()[offset] for pattern, offset in offsets.items() for file in cluster.directory.glob(pattern)}
 
+    def archive_files():
+        return old.glob("archive/*/*/*.v?")
+
     with old_cluster(old) as cluster:
-        released = versions()
+        released, archived = versions(), set(archive_files())
         assert len(released) >= 9
         with cluster:
             running = {cluster.directory / node["name"] for node in cluster.nodes("storage")}
             assert len(running) == 5
             eventually(lambda: all(version > released[file] for file, version in versions().items() if file.parents[1] in running))
+            assert max(file.suffix for file in archived) < eventually(lambda: set(archive_files()) - archived).pop().suffix

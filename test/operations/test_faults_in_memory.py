@@ -8,11 +8,12 @@ import signal
 import subprocess
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness import SPILLWAY, eventually
 from harness.machines import DATABASE, ETCD, Machines, create_cluster
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 pytestmark = needs_root
 
@@ -28,8 +29,8 @@ def machines(tmp_path):
         yield machines
 
 
-def flip(machines, text, offset, bits):
-    """In that byte of each copy of the text."""
+def flip(machines, text, offset, bits, count=1):
+    """In so many bytes of each copy of the text."""
     process, text, step = Path(f"/proc/{machines.processes[DATABASE].pid}"), text.encode(), 16 << 20
     regions = re.findall(r"^(\w+)-(\w+) rw-p.*?^Rss: +(\d+)", (process / "smaps").read_text(), re.M | re.S)
     with open(process / "mem", "r+b", buffering=0) as memory:
@@ -39,16 +40,16 @@ def flip(machines, text, offset, bits):
                     memory.seek(address)
                     for match in re.finditer(text, memory.read(min(step, end - address))):
                         memory.seek(address + match.start() + offset)
-                        memory.write(bytes([text[offset] ^ bits]))
+                        memory.write(bytes(byte ^ bits for byte in text[offset:offset + count]))
 
 
-def update_after_a_flip(machines, bits, more=""):
+def update_after_a_flip(machines, bits, more="", tag="'the revision 4 of it'", damaged_tail=""):
     machines.sql("CREATE TABLE doc (id int PRIMARY KEY, tag text, body text)")
     machines.sql("INSERT INTO doc SELECT id, repeat('x', 100), '' FROM generate_series(3, 1000) id")
-    machines.sql(f"INSERT INTO doc VALUES (1, 'the revision 0 of it', '{OLD}'), (2, 'a bystander', '{OLD}')")
+    machines.sql(f"INSERT INTO doc VALUES (1, 'the revision 0 of it{damaged_tail}', '{OLD}'), (2, 'a bystander', '{OLD}')")
     machines.sql("UPDATE doc SET tag = replace(tag, '0', '2') WHERE id = 1")
-    flip(machines, "the revision 2 of it", 13, bits)
-    machines.sql(f"UPDATE doc SET tag = 'the revision 4 of it' {more} WHERE id = 1")
+    flip(machines, "the revision 2 of it" + damaged_tail, 13, bits, count=1 + len(damaged_tail))
+    machines.sql(f"UPDATE doc SET tag = {tag} {more} WHERE id = 1")
 
 
 def page_in_status(machines):
@@ -80,7 +81,8 @@ def test_a_release_deposes_no_primary_that_it_merely_cannot_find(machines, absen
 
 
 def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neighbour_is_kept(machines):
-    update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'")
+    """The update keeps some of the damage, so no store can prove what it made of the row."""
+    update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'", tag="replace(tag, '1', '4')", damaged_tail="y" * 100)
     page = quarantined_page(machines)
     lose_the_cache(machines)
     machines.sql("SELECT 1")
@@ -92,7 +94,6 @@ def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neig
 ONE_OR_TWO = pytest.mark.parametrize("bits", [ONE_BIT, TWO_BITS], ids=["one", "two"])
 
 
-@known_bug("bad redo that outlasts the caches", case="two")
 @ONE_OR_TWO
 def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, bits):
     update_after_a_flip(machines, bits, f", body = '{NEW}'")
@@ -102,10 +103,18 @@ def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, bits):
     assert machines.sql(f"SELECT tag, body = '{NEW}' FROM doc WHERE id = 1") == [("the revision 4 of it", True)]
 
 
-@known_bug("an old definition without proof", case="twin")
+def test_no_store_serves_a_mix_of_an_update_and_bytes_that_the_primary_did_not_have(machines):
+    """The flip has made the tag's digit 1 already, so the patch leaves that out. The stores have a 2 there."""
+    update_after_a_flip(machines, TWO_BITS, tag="'the revisioN 1 of it'")
+    lose_the_cache(machines)
+    machines.sql("SELECT 1")
+    with pytest.raises(psycopg.errors.DataCorrupted):
+        machines.sql("SELECT tag FROM doc WHERE id = 1")
+
+
 @pytest.mark.parametrize("bits, has_twin", [(ONE_BIT, False), (TWO_BITS, False), (TWO_BITS, True)], ids=["one", "two", "twin"])
 def test_no_old_definition_comes_back_with_a_leaf_of_the_catalog(machines, bits, has_twin):
-    """The twin has just what the flip gives. A store cannot tell that from a record with a wrong key."""
+    """The twin has just what the flip gives, so the record looks like one with a wrong key."""
     name = "SELECT column_name FROM information_schema.columns WHERE table_name = 'doc' AND ordinal_position = 2"
     machines.sql("CREATE TABLE doc (id int PRIMARY KEY, a_column_to_look_for text)")
     if has_twin:
@@ -117,6 +126,19 @@ def test_no_old_definition_comes_back_with_a_leaf_of_the_catalog(machines, bits,
     lose_the_cache(machines)
     machines.operate("release-page", "--page", page, "--without-proof")
     assert machines.sql(name) == [("renamed",)]
+
+
+def test_a_definition_outlasts_damage_that_its_change_keeps(machines):
+    machines.sql("CREATE TABLE doc (id int PRIMARY KEY, a_column_to_look_for text)")
+    machines.operate("verify")
+    flip(machines, "a_column_to_look_for", 5, TWO_BITS, count=10)
+    names = "SELECT column_name FROM information_schema.columns WHERE table_name = 'doc' AND ordinal_position = 2"
+    committed = machines.sql(names)[0][0].replace("v", "w", 1)
+    machines.sql(f'ALTER TABLE doc RENAME "{machines.sql(names)[0][0]}" TO "{committed}"')
+    page = quarantined_page(machines)
+    lose_the_cache(machines)
+    machines.operate("release-page", "--page", page, "--without-proof")
+    assert machines.sql(names) == [(committed,)]
 
 
 def test_no_old_rights_come_back_with_a_leaf_of_the_catalog(machines):

@@ -115,7 +115,7 @@ TEST_P(SeededArchiveRepair, FilesThatAreDamagedOrCutShortAreMadeAgain) {
       [](BackupStory& story, RepairStory& repair) {
         for (size_t server = 0; server < BackupStory::server_count; ++server) {
           io::SimulatedDisk& disk = story.server(server).disk();
-          for (const std::string& path : BackupStory::paths_on(story.server(server), ".v2")) {
+          for (const std::string& path : BackupStory::paths_on(story.server(server), ".v3")) {
             const uint64_t offset = story.simulation().random().next() % must(disk.read_file(path)).size();
             if (offset % 4 == 0) disk.flip_bits(path, offset);
             if (offset % 4 == 1) ASSERT_OK(must(disk.open(path, {}))->truncate(offset));

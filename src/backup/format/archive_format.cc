@@ -1,5 +1,5 @@
 // A file is `<cluster>/<node>/<its first position>-<history>-<parent>-<timeline>-<start of the
-// timeline>.v2`, in hexadecimal. The suffix is the format's version. Log from before there were timelines
+// timeline>.v3`, in hexadecimal. The suffix is the format's version. Log from before there were timelines
 // has only the first number. It ends where the log crosses a multiple of 64 MiB, with its timeline, or where
 // the node was interrupted. Files are only ever appended to, and a second one with the same first position
 // has `.1` after that. A file is a series of chunks: checksum (4), cluster (8), position (8), the node's
@@ -11,6 +11,8 @@
 // A keeper without a primary may hold log beyond what it knows to be durable. It writes up to 16 MiB of that
 // as one chunk to a file with such a name and `.tail` after it. A restore to the end of the archive takes
 // the longest tail that begins just there.
+//
+// Files of version 2, of 0.3.0 and 0.4.0, have the same layout. Those releases cannot read later redo.
 //
 // Files of version 1, of 0.1.0 and 0.2.0, have no suffix and no ticks. A restore goes by their chunks'
 // times, if two nodes agree to within 50 ms. It does not trust the time of a chunk that holds an epoch's

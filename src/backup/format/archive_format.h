@@ -53,7 +53,7 @@ struct ArchivedTimeline {
 };
 
 struct ArchiveFileName {
-  static constexpr uint32_t present_version = 2;
+  static constexpr uint32_t present_version = 3;
 
   Lsn start{};
   uint32_t attempt = 0;  // No file is ever written again, so a second one with the same start is numbered.

@@ -103,8 +103,9 @@ class HandmadeArchive {
 
   static std::string change(size_t bytes) {
     std::string group(sizeof(page::GroupHeader), '\0');
-    const std::string payload(bytes - group.size() - sizeof(page::RecordHeader), 'x');
-    page::write_record(Encoder(group), {.kind = page::RecordKind::change, .payload = payload});
+    page::write_record_header(Encoder(group), {.kind = page::RecordKind::change});
+    page::set_record_size(group.data() + sizeof(page::GroupHeader), bytes - sizeof(page::GroupHeader));
+    group.resize(bytes, 'x');
     page::write_group_header(page::GroupKind::plain, group);
     return group;
   }
@@ -207,8 +208,8 @@ TEST(ArchiveWithoutTicks, EndsWithTheLastCommitThatOnlyItsNotesHold) {
 TEST(ArchiveReader, AFileOfALaterFormatIsNamed) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     archive.add_file("a", 0, {100s});
-    ASSERT_OK(archive.disk().append(HandmadeArchive::directory_of("a") + "/0000000000000064.v3", 0, "?"));
-    EXPECT_THAT(archive.chunks().status().to_string(), HasSubstr("0064.v3 has format version 3"));
+    ASSERT_OK(archive.disk().append(HandmadeArchive::directory_of("a") + "/0000000000000064.v4", 0, "?"));
+    EXPECT_THAT(archive.chunks().status().to_string(), HasSubstr("0064.v4 has format version 4"));
   });
 }
 

@@ -29,17 +29,18 @@ Status damaged_history(Lsn lsn) { return error(Code::corrupt, "the history is da
 
 // The log is known to reach `known_end`. If that is far enough, a small record takes one read.
 Result<page::Record> read_record(History& history, Lsn lsn, Lsn known_end, Buffer& buffer) {
-  constexpr size_t header_bytes = sizeof(page::RecordHeader);
-  const size_t first_bytes = std::clamp<size_t>(known_end - lsn, header_bytes, usual_record_bytes);
-  RETURN_IF_ERROR(history.read(lsn, {buffer.data(), first_bytes}));
-  const auto header = load<page::RecordHeader>(buffer.data());
-  if (!page::is_known(header.kind)) return damaged_history(lsn);
-  if (const size_t size = header_bytes + header.payload_size; size > first_bytes) {
-    if (buffer.size() < size) buffer.resize(size);
-    RETURN_IF_ERROR(history.read(lsn + first_bytes, {buffer.data() + first_bytes, size - first_bytes}));
+  size_t fetched = 0;
+  size_t wanted = std::clamp<size_t>(known_end - lsn, page::RecordHeader::least_bytes, usual_record_bytes);
+  while (fetched < wanted) {
+    if (buffer.size() < wanted) buffer.resize(wanted);
+    RETURN_IF_ERROR(history.read(lsn + fetched, {buffer.data() + fetched, wanted - fetched}));
+    fetched = wanted;
+    wanted = page::least_size_of_record({buffer.data(), fetched});
   }
-  return page::Record{header.page, lsn,         header.previous,
-                      header.root, header.kind, {buffer.data() + header_bytes, header.payload_size}};
+  Decoder in({buffer.data(), fetched});
+  const std::optional<page::Record> record = page::read_record(in, lsn);
+  if (!record) return damaged_history(lsn);
+  return *record;
 }
 
 // Walks back through the records that a span of keys descends from. They form a graph: a chain forks

@@ -20,25 +20,28 @@ void count_edit(const Mutation& mutation, std::optional<Bytes> old_value, LeafCh
   change.growth_bytes += new_bytes - std::min(new_bytes, old_bytes);
 }
 
-void write_edit(const Mutation& mutation, std::optional<Bytes> old_value, page::GroupBuilder& redo) {
+void write_edit(const Mutation& mutation, std::optional<Bytes> old_value, bool logs_whole_values,
+                page::GroupBuilder& redo) {
   if (!old_value) {
     redo.insert(mutation.key, mutation.value.value());
   } else if (!mutation.value) {
     redo.erase(mutation.key, *old_value);
   } else {
     if (mutation.reuses_key) redo.mark_reuse(mutation.key);
+    if (logs_whole_values) return redo.replace(mutation.key, *old_value, *mutation.value);
     redo.update(mutation.key, *old_value, *mutation.value);
   }
 }
 
 }  // namespace
 
-std::optional<LeafChange> write_leaf_redo(const page::Page& leaf, std::span<const Mutation> run,
-                                          page::GroupBuilder& redo) {
+std::optional<LeafChange> write_leaf_redo(const pool::BufferPool& pool, const page::Page& leaf,
+                                          std::span<const Mutation> run, page::GroupBuilder& redo) {
   if (!is_in_charge(leaf, run.front().root, 0, run.front().key) ||
       (run.size() > 1 && !leaf.fences().is_below_upper(run.back().key))) {
     return std::nullopt;
   }
+  const bool logs_whole_values = pool.is_guarded(leaf.root());
   LeafChange change;
   for (const Mutation& mutation : run) {
     const std::optional<Bytes> old_value = leaf.find(mutation.key);
@@ -52,7 +55,7 @@ std::optional<LeafChange> write_leaf_redo(const page::Page& leaf, std::span<cons
       preload(&leaf, 1);
       redo.begin_change(leaf);
     }
-    write_edit(mutation, old_value, redo);
+    write_edit(mutation, old_value, logs_whole_values, redo);
   }
   return change;
 }
@@ -87,7 +90,7 @@ std::optional<LeafChange> write_blind_redo(PageId leaf, Lsn version, const page:
       return std::nullopt;
     if (!std::exchange(in_slice.has_record, true)) redo.begin_change(leaf, version, mutation.root);
     if (is_seen || !mutation.prior->is_presumed()) {
-      write_edit(mutation, old_value, redo);
+      write_edit(mutation, old_value, /*logs_whole_values=*/false, redo);  // BL1: the tree is not guarded.
     } else if (mutation.value) {
       redo.ensure_present(mutation.key, *mutation.value);
     } else {

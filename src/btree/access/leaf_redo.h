@@ -6,6 +6,7 @@
 
 #include "btree/access/mutation.h"
 #include "page/group_builder.h"
+#include "pool/buffer_pool.h"
 
 namespace spillway::btree {
 
@@ -23,9 +24,10 @@ inline bool shows_keys_of(const page::Page* leaf, std::span<const Mutation> run)
 }
 
 // The caller has latched the page. Nothing if it is not the leaf of all these keys, or lacks room for them.
-// Then `redo` is of no further use.
-std::optional<LeafChange> write_leaf_redo(const page::Page& leaf, std::span<const Mutation> run,
-                                          page::GroupBuilder& redo);
+// Then `redo` is of no further use. A guarded tree, such as the catalog, logs whole values. Nothing repeats what
+// it says, so a store must be able to take its changes in any case (A6 in page/apply.h).
+std::optional<LeafChange> write_leaf_redo(const pool::BufferPool& pool, const page::Page& leaf,
+                                          std::span<const Mutation> run, page::GroupBuilder& redo);
 
 // By how many bytes these grow or shrink their entries. Nothing unless all can be written blindly.
 // It stops counting once it is past `most_bytes`.

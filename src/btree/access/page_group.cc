@@ -133,7 +133,7 @@ size_t PageGroup::change_members(Bytes group, Lsn start, Members& members) {
       // Only create() promises the whole frame that a format needs.
       CHECK(!page::replaces_page(record->kind) || page::frees_page(record->kind) ||
             !pool::Frame::of(*member->page).is_small());
-      CHECK_OK(page::apply(*record, *member->page));
+      CHECK_OK(page::apply_to_cache(*record, *member->page));
     }
     if (member != nullptr && releases_early_) member->page.release();
     if (!page::frees_page(record->kind)) {

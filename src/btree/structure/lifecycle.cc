@@ -40,7 +40,7 @@ Status free_children(Workshop& workshop, PageId parent_id, PageId sample, io::De
   RETURN_IF_ERROR(group.reserve_frames(1 + Allocator::frames_needed));
   RETURN_IF_ERROR(group.pin(parent_id));
   RETURN_IF_ERROR(Allocator::pin_for(sample, group));
-  RETURN_IF_ERROR(group.reserve_log(page::page_bytes + max_children * sizeof(page::RecordHeader) +
+  RETURN_IF_ERROR(group.reserve_log(page::page_bytes + max_children * page::RecordHeader::most_bytes +
                                     Allocator::redo_bytes_for_many_pages));
   group.latch();
   const page::Page& parent = group[parent_id];

@@ -5,7 +5,7 @@
 //
 //   Offset  Bytes  Field
 //   0       4      Checksum of the rest of the header and the state
-//   4       4      Format version, 5. control_file_upgrade.cc reads the earlier ones
+//   4       4      Format version, 6. control_file_upgrade.cc reads the earlier ones
 //   8       8      SPILLLOG
 //   16      8      Cluster id
 //   24      8      Sequence number
@@ -54,7 +54,7 @@ namespace {
 
 constexpr uint64_t magic_of_control = 0x474f4c4c4c495053;  // "SPILLLOG"
 constexpr uint64_t magic_of_seat = 0x544145534c495053;     // "SPILSEAT"
-constexpr uint32_t format_version = 5;
+constexpr uint32_t format_version = 6;
 constexpr size_t copy_count = 2;
 // The blocks of the two copies alternate, so that both can grow. One each is the rule.
 constexpr size_t block_bytes = 32 * KiB;

@@ -1,4 +1,4 @@
-// Reads the control files of 0.1.0 to 0.3.0. The keeper draws an id if it has none, and saves the file anew
+// Reads the control files of 0.1.0 to 0.4.0. The keeper draws an id if it has none, and saves the file anew
 // before it answers anybody, and a crash on the way leaves the old or the new state (C1).
 #include "log/keeper/control_file.h"
 #include "log/protocol/encoding.h"
@@ -9,6 +9,8 @@ namespace {
 // In the size of a membership's second list, it says that the list is `proposed` and not `incoming`.
 constexpr uint8_t proposed_flag = 0x80;
 constexpr uint32_t first_version_with_ids = 3;
+// Its release could not read the redo that the log may hold since.
+constexpr uint32_t first_version_with_this_layout = 5;
 
 Members read_addresses(Decoder& in, size_t count) {
   Members members(count);
@@ -33,6 +35,7 @@ Membership read_older_membership(Decoder& in) {
 }  // namespace
 
 Result<ControlState> decode_older_state(Bytes bytes, uint32_t version, std::string_view what) {
+  if (version >= first_version_with_this_layout) return decode<ControlState>(bytes, what);
   if (version >= first_version_with_ids)  // It lacks only the last field.
     return decode<ControlState>(std::string(bytes) + std::string(sizeof(Lsn), '\0'), what);
   Decoder in(bytes);

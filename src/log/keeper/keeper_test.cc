@@ -124,7 +124,7 @@ TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
     std::string flipped = group;
     flipped.back() ^= 1;
     std::string without_records = group;
-    without_records[sizeof(page::GroupHeader) + offsetof(page::RecordHeader, kind)] = 99;
+    without_records[sizeof(page::GroupHeader) + sizeof(page::ShortHeader) - 1] = '\xc0';  // Kind 6.
     store(without_records.data(), crc32c(Bytes(without_records).substr(sizeof(uint32_t))));
 
     EXPECT_THAT(refusal_of({999, "?"}), HasSubstr("unexpected log message"));

@@ -78,8 +78,8 @@ TEST_F(Commit, OutlivesTwoOfFiveNodes) {
 TEST_F(Commit, TakesAGroupOfTheGreatestSize) {
   run({.limit_bytes = 128 * MiB, .tail_bytes = 64 * MiB}, [&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();
-    const std::string huge(
-        page::max_group_bytes - sizeof(page::GroupHeader) - 512 * sizeof(page::RecordHeader), 'h');
+    const size_t header_bytes = group_of("h").size() - group_of("").size() - 1;
+    const std::string huge(page::max_group_bytes - sizeof(page::GroupHeader) - 512 * header_bytes, 'h');
     ASSERT_EQ(group_of(huge).size(), page::max_group_bytes);
     keepers.crash(2);
     ASSERT_OK(primary.commit("small"));

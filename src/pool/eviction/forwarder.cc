@@ -111,8 +111,7 @@ void Forwarder::forward(const page::Record& record) {
     believed() = holder = home;
   }
   if (holder == Holder::nobody()) return;
-  const Bytes encoded(record.payload.data() - sizeof(page::RecordHeader), record.encoded_size());
-  const memory::Operation apply{memory::Action::apply, record.page, record.lsn, encoded};
+  const memory::Operation apply{memory::Action::apply, record.page, record.lsn, record.encoded()};
   if (submit(remote_.resolve(record.page, holder), apply)) {
     // W5. If the move began only after we had looked up the holder, it is the new one that lacks the record.
     const Holder present = believed();

@@ -29,7 +29,7 @@ void BlindWrites::note(const page::Record& record, size_t leeway_bytes) {
   if (residence.is_resident()) {
     page::Page& slice = *residence.page();
     CHECK(slice.is_slice());
-    CHECK_OK(page::apply(record, slice));
+    CHECK_OK(page::apply_to_cache(record, slice));
     Frame::of(slice).base_version = record.lsn;  // I2.
     return;
   }

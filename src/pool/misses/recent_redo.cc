@@ -1,5 +1,6 @@
 #include "pool/misses/recent_redo.h"
 
+#include <array>
 #include <ranges>
 #include <string>
 #include <utility>
@@ -12,10 +13,12 @@ namespace spillway::pool {
 namespace {
 
 std::optional<page::RecordHeader> record_header_at(const log::TailView& tail, Lsn lsn) {
-  page::RecordHeader header{};
-  if (!tail.read(lsn, {reinterpret_cast<char*>(&header), sizeof header}) || header.previous >= lsn)
-    return std::nullopt;
-  return header;
+  std::array<char, page::RecordHeader::most_bytes> bytes;
+  if (!tail.read(lsn, {bytes.data(), page::RecordHeader::least_bytes})) return std::nullopt;
+  const size_t size = page::size_of_header({bytes.data(), page::RecordHeader::least_bytes});
+  if (!tail.read(lsn, {bytes.data(), size})) return std::nullopt;
+  const std::optional<page::RecordHeader> header = page::read_record_header({bytes.data(), size}, lsn);
+  return header && header->previous < lsn ? header : std::nullopt;
 }
 
 bool apply_records(const log::TailView& tail, Lsn after, Lsn version, page::Page& copy) {
@@ -24,14 +27,14 @@ bool apply_records(const log::TailView& tail, Lsn after, Lsn version, page::Page
   for (Lsn lsn = version; lsn > after;) {
     const std::optional<page::RecordHeader> header = record_header_at(tail, lsn);
     if (!header) return false;
-    std::string bytes(sizeof *header + header->payload_size, '\0');
+    std::string bytes(header->size + header->payload_size, '\0');
     if (!tail.read(lsn, bytes)) return false;
     records.emplace_back(std::exchange(lsn, header->previous), std::move(bytes));
   }
   for (const auto& [at, bytes] : records | std::views::reverse) {
     Decoder in(bytes);
     const std::optional<page::Record> record = page::read_record(in, at);
-    if (!record || !page::apply(*record, copy).ok()) return false;
+    if (!record || !page::apply_to_cache(*record, copy).ok()) return false;
   }
   return copy.lsn() == version;
 }

@@ -111,7 +111,7 @@ void Replayer::note_secrets(const page::Record& record) {
   bool is_secret = withheld.contains(root_page_of(record), record.lsn);
   if (!is_secret && record.page == root_page_of(record) && page::replaces_page(record.kind)) {
     const auto root = std::make_unique<page::Page>();
-    is_secret = page::apply(record, *root).ok() && root->is_confidential();
+    is_secret = page::apply_to_cache(record, *root).ok() && root->is_confidential();
   }
   if (is_secret && !withheld.contains(record.page, record.lsn)) withheld.add(record.page, record.lsn);
 }
@@ -206,7 +206,7 @@ std::unique_ptr<page::Page> Replayer::keep_provable(const page::Record& record) 
 
 // S1. No edit can put a leaf out of order, but one can give an inner node an impossible child.
 bool Replayer::apply_to(page::Page& page, const page::Record& record) const {
-  if (!page::apply(record, page).ok()) return false;
+  if (!page::apply_to_cache(record, page).ok()) return false;
   return (page.is_leaf() && page::holds_edits(record.kind)) || pool_.screen.is_safe(page);
 }
 

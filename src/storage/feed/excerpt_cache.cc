@@ -98,7 +98,7 @@ Result<ExcerptCache::Stretch> ExcerptCache::sort_by_shard(Lsn start, Bytes group
       const bool is_placement = record->page == Placement::page_id;
       stretch.records.push_back({static_cast<uint32_t>(stretch.bytes.size()),
                                  is_placement ? shard_count : shard_of(layout_.extent_of(record->page))});
-      page::write_record(Encoder(stretch.bytes).put(record->lsn), *record);
+      Encoder(stretch.bytes).put(record->lsn).put_raw(record->encoded());
     }
     RETURN_IF_ERROR(records.status());
     groups.remove_prefix(size);

@@ -28,7 +28,7 @@ struct Fragment {
   }
 };
 
-// What goes before a record's payload in a fragment: about 6 bytes, where the log has 24.
+// What goes before a record's payload in a fragment: about 6 bytes, where the log has 12 or more.
 class RecordPrefix {
  public:
   // `version` is what the fragment's records so far have made of the page, if it has any.

@@ -27,8 +27,8 @@ namespace spillway::storage {
 namespace {
 
 constexpr Bytes magic = "SPILLMAN";
-// Version 4 has the same layout, but its release would misread what the pages hold.
-constexpr uint32_t format_version = 5;
+// Versions 4 and 5 have the same layout, but their releases would misread what the pages and the redo hold.
+constexpr uint32_t format_version = 6;
 constexpr uint32_t version_without_point = 3;
 
 // The header has room for the most edits that there can be.

@@ -97,6 +97,8 @@ void PageModel::add_change(PageId id) {
     group_.insert(key, random_value());
   } else if (random_.chance(0.2)) {
     group_.erase(key, *value);
+  } else if (key.ends_with('0')) {
+    group_.replace(key, *value, random_value());
   } else {
     group_.update(key, *value, random_value());
   }
