@@ -43,6 +43,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What if durable redo does not apply to its page?](redo-that-does-not-apply.md) | That page alone is quarantined, by a mark in its image |
 | [How is a wiped node rebuilt without holding up commits?](catching-up-beside-commits.md) | In small pieces, with rests that follow the disk |
 | [What does a store that was away have to copy?](repair.md) | Nothing while the log fits, and then the pages that differ |
+| [How does a store know that an update gave what was committed?](redo-proves-its-result.md) | By a checksum of the new value, paid for by shorter headers |
 | [What becomes of a page whose redo does not apply?](repair-by-rebuilding.md) | The primary builds its table or index anew, from the leaves that name that tree |
 | [Why were repairs and refills slower than the machines?](repair-at-full-speed.md) | Rests that no commit needed, two sources at a time, and the first touch of memory |
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |

@@ -125,6 +125,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A replacement retired the keeper that had a shard's last good copy](store-last-copy-retired.md) |
 |  | [A repair left orphans under a foreign key that counted as valid](repair-left-orphans-under-a-valid-key.md) |
 |  | [A change whose redo does not apply is lost with the last cache that has its page](repair-bad-redo-outlasts-the-caches.md) |
+|  | [A store served a mix of an update and bytes that the primary did not have](store-served-a-mixed-value.md) |
+|  | [A store that was behind added runs beyond its bound on disk](store-full-buffer-outranked-the-disk.md) |
 |  | [`--discard-rows` deleted rows that no refusal had named](repair-consent-for-other-rows.md) |
 |  | [After the upgrade, an index on a mended expression missed rows](repair-expression-changed-its-value.md) |
 |  | [After an upgrade, a spoiled index answered until the check reached it](repair-index-before-its-check.md) |
