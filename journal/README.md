@@ -145,6 +145,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What does it take to add a type?](type-descriptors.md) | One descriptor, of which no part can be left out |
 | [How long may a numeric be?](long-numerics.md) | As long as in PostgreSQL; GMP takes over beyond 38 digits |
 | [How does the catalog print a default or a check?](text-of-definitions.md) | From a tree in PostgreSQL's shape, by its rules |
+| [May a stored definition use a table's row type?](no-table-rows-in-definitions.md) | Not if it stores or judges a result |
 | [What does logging in cost?](login-cost.md) | Little, if the password is a random key |
 | [What happens to a dropped user's sessions?](ending-sessions.md) | They are closed as the change commits |
 | [How do nodes prove their roles and hide their traffic?](roles-and-encryption.md) | By Noise KK, with keys derived for each role |

@@ -33,6 +33,7 @@ Those of privileges, the feed, views' row types and temporary tables are in [bug
 | ALTER TABLE needs the owner of each partition that it reaches | PostgreSQL checks each as it recurses |
 | No NaN in a numeric; LATERAL out of a FULL JOIN; the kinds of partitions that we lack | `0A000` |
 | A standby shows the end of a sequence's block, and its advisory locks are its own | PostgreSQL does the same, with a smaller block |
+| known-10: literals and sequences that an earlier version's ALTER TYPE changed | [The original was not stored](no-table-rows-in-definitions.md#what-cannot-be-mended). The README lists it as a limit |
 | known-21: the text of `pg_get_viewdef` | Its form is left open, and it means the same |
 
 ## Open
@@ -42,6 +43,5 @@ None of these has had an attempt, unless its file says so.
 | Difference | What it takes | Test |
 |---|---|---|
 | ROW SHARE is taken as ROW EXCLUSIVE, so FOR UPDATE waits for a holder of SHARE | A lock on a row needs the engine's mode `write` | None |
-| known-10: literals and sequences that an earlier version's ALTER TYPE changed | No fix is possible: the original was not stored | None |
 | known-20: a few statements pass that PostgreSQL refuses, or get another code. Some views, repeated subqueries and DDL beside a cursor are refused | A rule for each | None |
 | known-21: the catalog lacks operators, casts, aggregates, system columns and counters | Features | None |

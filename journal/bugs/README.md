@@ -425,6 +425,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A column captured the name of a whole row](sql-column-captured-a-whole-row.md) |
 |  | [After ALTER TYPE, EXTRACT read the old type](sql-extract-kept-the-old-type.md) |
 |  | [A cascade to a temporary table took the snapshot before LOCK](sql-snapshot-before-lock.md) |
+|  | [Domains, defaults, dumps and deferred triggers differed from PostgreSQL](sql-small-differences-of-definitions.md) |
 |  | [A STABLE function lost a partition in mid-statement](sql-stable-function-lost-a-partition.md) |
 |  | [ADD COLUMN broke a table with a stored cast of a ROW](sql-stored-row-was-too-short.md) |
 |  | [TRUNCATE left rows that its transaction still saw](sql-truncate-beside-a-leaving-partition.md) |

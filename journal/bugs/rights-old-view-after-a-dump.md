@@ -20,8 +20,11 @@ Anybody may write that comment, since it only takes powers away. `pg_stat_databa
 | A storage parameter as the mark | PostgreSQL would refuse the dump |
 | A lesser owner | `pg_dump --no-owner` drops it |
 
-A dump that was taken from 0.3.0 itself has no mark, and nothing tells it from statements that the administrator has written. Read its views before you restore it.
+A dump that was taken from 0.3.0 itself has no mark, and nothing tells it from statements that the administrator has written. The same went for its checks and defaults that call `set_config`.
+
+So 0.5.0 stopped asking who the author was. No materialized view has a superuser's powers, and `set_config` in any stored expression refuses the role and the search path.
+The mark, and the code that rewrote old expressions, are gone. The price is that a superuser cannot keep a materialized view of `pg_stat_activity` or `pg_stat_statements`. A table does that job.
 
 ## Tests
 
-The two tests named `gains_nothing_by` and `test_a_view_of_an_unknown_author_may_count_sessions`, in `test/old_data/test_old_roles.py`.
+The two tests named `gains_nothing_by` in `test/old_data/test_old_roles.py`, and `test/security/test_superusers_definitions.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** In an open transaction the cascade waits for a statement that takes a snapshot anyway. A LOCK of the temporary table itself thus counts as using it, and it keeps its column until the transaction ends.
 
-**Test:** `test/differential/test_cascades_to_temporaries.py`.
+Since 0.5.0 [no cascade reaches another session's temporary table](sql-what-a-temporary-table-uses.md), and this code and its test are gone.

@@ -7,6 +7,6 @@ An index on `f(ROW(t.*))` gave wrong answers if `f` looks at the whole row.
 
 **Cause:** The row gets longer, and the index is not built again.
 
-**Fix:** None, and none has been tried. A rebuild has to bind the index against the new row type, which is stored only after the migration.
+**Fix:** [Such an index is refused](../no-table-rows-in-definitions.md), and an old one keeps its table's columns from changing.
 
-**Test:** `test/differential/test_whole_row_keys.py`, an expected failure.
+**Test:** `test/sql/test_rows_in_definitions.py` and `test/old_data/test_old_row_types.py`.

@@ -12,8 +12,11 @@ gets `0A000` in place of leaving the old labels there. Putting them into the sha
 **CASCADE** left the column or default. The session that owns the table now finishes that cascade before its next statement: in a transaction of its own, or else
 in the open one. If that is using the table, it keeps it until it ends, as if the DROP had waited. Refusing CASCADE would have let an idle session stop a migration.
 
+That design was withdrawn in 0.5.0. It bred [a second bug](sql-snapshot-before-lock.md), whose fix let a locked temporary table keep a column of a dropped type.
+CASCADE now gets `0A000`, and the error names the session, so that a migration can end it. Temporary tables over a type that is being dropped are rare enough for that.
+
 Testing this showed that `DROP FUNCTION ... CASCADE` got `XX001` in any table if a generated column used the function. Its emptied expression was parsed.
 
-**Test:** `test/differential/test_bindings.py` and `test/differential/test_cascades_to_temporaries.py`.
+**Test:** `test/differential/test_bindings.py` and `test/sql/test_temporary_dependents.py`.
 
 **Cost:** A mutex for each commit that changes a temporary definition, and at the end of a session.

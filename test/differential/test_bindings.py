@@ -122,5 +122,5 @@ def test_an_index_does_not_change_a_function_whose_body_calls_an_overload(twins,
         CREATE FUNCTION {schema}.lower(varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(btrim($1))'""")
     twins.check("INSERT INTO person VALUES ('b') ON CONFLICT (key_of(name)) DO NOTHING")
     twins.check("SELECT key_of(name), name FROM person")
-    twins.check("CREATE INDEX ON person (key_of(name))")
-    assert outcome_of(twins.spillway, Statement("CREATE UNIQUE INDEX ON person (key_of(name))")).sqlstate == "0A000"
+    for kind in "", "UNIQUE":
+        assert outcome_of(twins.spillway, Statement(f"CREATE {kind} INDEX ON person (key_of(name))")).sqlstate == "0A000"

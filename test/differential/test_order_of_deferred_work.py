@@ -56,3 +56,19 @@ def test_random_orphans_and_suppliers(twins, seed):
                       for n in range(1, 5)]
         tell(twins, "; ".join(triggers), *statements)
         twins.check("DROP TABLE a, b, c; DROP FUNCTION run; DROP SEQUENCE fired")
+
+
+PARTITIONED = "PARTITION BY LIST (a); CREATE TABLE part PARTITION OF t DEFAULT"
+
+
+@pytest.mark.parametrize("layout, rename", [
+    ("", "ALTER TABLE t RENAME TO u"), ("", "ALTER TABLE t SET SCHEMA other"), ("", "ALTER TRIGGER late ON t RENAME TO later"),
+    ("", "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a"), ("", "SAVEPOINT s; ALTER TABLE t RENAME TO u; ROLLBACK TO s"),
+    (PARTITIONED, "ALTER TABLE part RENAME TO u"), (PARTITIONED, "ALTER TRIGGER late ON t RENAME TO later")])
+def test_a_deferred_trigger_sees_the_names_of_the_time_when_it_fires(twins, layout, rename):
+    twins.check(f"""CREATE SCHEMA other; CREATE TABLE seen (line text); CREATE TABLE t (a int, b int) {layout};
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO seen SELECT ROW(TG_NAME, TG_TABLE_SCHEMA, TG_TABLE_NAME, NEW.a, to_jsonb(NEW), OLD.a); RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT OR UPDATE ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()""")
+    assert not twins.check(f"BEGIN; INSERT INTO t VALUES (1, 2); UPDATE t SET b = 3; {rename}; COMMIT").sqlstate
+    twins.check("TABLE seen")

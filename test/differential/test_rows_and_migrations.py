@@ -17,6 +17,8 @@ PARTS = """CREATE TABLE t (a int) PARTITION BY LIST (a); CREATE TABLE p PARTITIO
     CREATE FUNCTION f(t) RETURNS int LANGUAGE sql AS 'SELECT $1.a'"""
 CENTS = """CREATE DOMAIN cents AS int; CREATE TABLE t (c cents); INSERT INTO t VALUES (1);
     CREATE FUNCTION abs(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 77'"""
+SAME = """CREATE FUNCTION same(t) RETURNS t LANGUAGE sql AS 'SELECT $1';
+    CREATE FUNCTION pair(int, int) RETURNS t LANGUAGE plpgsql AS 'DECLARE r t; BEGIN SELECT $1, $2 INTO r; RETURN r; END'"""
 # The trigger and the control stand for @.
 CASES = {
     "held row: undone drop": ("BEGIN ALTER TABLE t DROP b; PERFORM 1 / (r.a - 1); EXCEPTION WHEN OTHERS THEN END",
@@ -30,9 +32,6 @@ CASES = {
                 "UPDATE t SET b = 3"),
     "partition: star": ("p", "t", PARTS, "SELECT f(x.*) FROM @ x"),
     "partition: view": ("p", "t", PARTS, "CREATE VIEW v AS SELECT f(x) FROM @ x"),
-    "overload: index": ("ON t (size(c))",
-                "ON t (c)", CENTS, "CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'",
-                "CREATE INDEX @", "SELECT size(c) FROM t", "SELECT c FROM t WHERE size(c) = 77", "SELECT c FROM t WHERE size(c) = 1"),
     "overload: alter": ("lower", "other", "CREATE TABLE t (v varchar, n int)",
                 "CREATE FUNCTION k(v varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(v)'; CREATE INDEX ON t (k(v))",
                 "CREATE FUNCTION @(varchar) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT pg_catalog.lower($1)'",
@@ -48,10 +47,10 @@ CASES = {
                 "DO $$DECLARE r v; BEGIN SELECT * INTO r FROM v; CREATE OR REPLACE VIEW v AS SELECT * @ FROM t; PERFORM r.*; END$$"),
     "distinct: view": ("t", "log", T, "CREATE VIEW v AS SELECT a FROM t, (VALUES (1, 2)) u WHERE ROW(t.*) IS NOT DISTINCT FROM ROW(u.*)",
                "ALTER TABLE @ ADD c int", "TABLE v"),
-    **{f"printed: {name}": (query, "(x[1]).a FROM (SELECT array_agg(t) x FROM t) q", T, "CREATE VIEW v AS SELECT @",
+    **{f"printed: {name}": (query, "(x[1]).a FROM (SELECT array_agg(t) x FROM t) q", T, SAME, "CREATE VIEW v AS SELECT @",
                       "ALTER TABLE t RENAME a TO old_a; ALTER TABLE t ADD a int",
                       "DO $$BEGIN EXECUTE 'CREATE VIEW restored AS ' || pg_get_viewdef('v'); END$$", "TABLE restored")
-       for name, query in {"element": "x[1].a FROM (SELECT array_agg(t) x FROM t) q", "literal": "(t '(1,2)').a",
+       for name, query in {"element": "x[1].a FROM (SELECT array_agg(t) x FROM t) q", "call": "(same(t)).a FROM t",
                            "unnest": "a FROM unnest(ARRAY(SELECT t FROM t), ARRAY[1]) q"}.items()},
     "held row: assigned anew": ("ALTER TABLE t DROP b, ADD b int DEFAULT 8; SELECT * INTO r FROM t", "NULL", T, HELD),
     "held row: in a loop": ("ALTER TABLE t DROP b; FOR r.a IN SELECT r.b + g FROM generate_series(1, 3) g LOOP r.b := r.b + r.a; END LOOP",
@@ -85,13 +84,13 @@ def test_control_answer(twins, name):
         assert not twins.check(statement.replace("@", CASES[name][1])).sqlstate
 
 
-@pytest.mark.parametrize("call", ["CAST(ROW(1, 2) AS t) q", "CAST(ROW(1, 2) AS t)", "coalesce(ROW(1, 2)::t)",
-                                  "unnest(ARRAY[ROW(5, 6)::t], ARRAY[1]) q(x, y, a)",
-                                  "unnest(ARRAY[ROW(5, 6)::t], ARRAY[ROW(1, 2)::t]) q(x)",
-                                  "unnest(ARRAY[7], ARRAY[ROW(5, 6)::t]) WITH ORDINALITY q(n, x, y, a)"])
+@pytest.mark.parametrize("call", ["CAST(pair(1, 2) AS t) q", "CAST(pair(1, 2) AS t)", "coalesce(pair(1, 2))",
+                                  "unnest(ARRAY[pair(5, 6)], ARRAY[1]) q(x, y, a)",
+                                  "unnest(ARRAY[pair(5, 6)], ARRAY[pair(1, 2)]) q(x)",
+                                  "unnest(ARRAY[7], ARRAY[pair(5, 6)]) WITH ORDINALITY q(n, x, y, a)"])
 def test_a_row_in_from_is_printed_with_the_names_that_the_view_knows(twins, call):
     """PostgreSQL's own text of such a view is ambiguous, so it cannot judge."""
-    twins.check(f"{T}; CREATE VIEW v AS SELECT a FROM {call}; ALTER TABLE t RENAME a TO old_a; ALTER TABLE t ADD a int")
+    twins.check(f"{T}; {SAME}; CREATE VIEW v AS SELECT a FROM {call}; ALTER TABLE t RENAME a TO old_a; ALTER TABLE t ADD a int")
     [[printed]] = outcome_of(twins.spillway, Statement("SELECT pg_get_viewdef('v')")).rows
     assert outcome_of(twins.spillway, Statement(printed.decode())).rows == [[b"1"]], printed
 
@@ -105,30 +104,27 @@ def test_returned_rows_follow_a_renamed_label(twins, result, step, query):
     twins.check(query)
 
 
-@known_bug("an index on a function that calls an overload")
-def test_a_unique_index_follows_an_overload(twins):
+@pytest.mark.parametrize("kind", ["", "UNIQUE"])
+def test_an_index_that_would_hide_an_overload_is_refused(twins, kind):
     twins.check(CENTS + "; CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'")
-    twins.check("CREATE UNIQUE INDEX ON t (size(c))")
-    twins.check("INSERT INTO t VALUES (2)")
-
-
-def test_a_unique_index_that_would_hide_an_overload_is_refused(twins):
-    twins.check(CENTS + "; CREATE FUNCTION size(cents) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT abs($1)'")
-    assert outcome_of(twins.spillway, Statement("CREATE UNIQUE INDEX ON t (size(c))")).sqlstate == "0A000"
+    assert outcome_of(twins.spillway, Statement(f"CREATE {kind} INDEX ON t (size(c))")).sqlstate == "0A000"
     twins.check("SELECT size(c) FROM t")
 
 
-@known_bug("old keys under a domain that calls a function")
-def test_a_build_checks_a_key_whose_domain_calls_a_function(twins):
+def test_a_key_whose_domain_calls_a_function_is_refused(twins):
     twins.check("""CREATE FUNCTION is_positive(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 > 0; END';
         CREATE DOMAIN d AS int CHECK (is_positive(VALUE)); CREATE TABLE t (v d); INSERT INTO t VALUES (5);
         CREATE FUNCTION tens(anyelement) RETURNS anyelement LANGUAGE sql IMMUTABLE AS 'SELECT $1 / 10'""")
-    twins.check("CREATE INDEX ON t (tens(v))")
+    assert outcome_of(twins.spillway, Statement("CREATE INDEX ON t (tens(v))")).sqlstate == "0A000"
+    assert not twins.check("CREATE INDEX ON t (v, abs(v), tens(v::int))").sqlstate
 
 
-@known_bug("a stored array of a domain")
-def test_a_stored_array_keeps_the_domain_of_its_elements(twins):
-    twins.check(CENTS + "; CREATE TABLE lists AS SELECT ARRAY[c] a FROM t; SELECT abs(a[1]) FROM lists")
+@pytest.mark.parametrize("array", ["ARRAY[c]", "array_agg(c)", "ARRAY(SELECT c FROM t)", "(ARRAY[c] || c)[1:1]"])
+def test_an_array_of_a_domain_is_stored_only_as_one_of_the_base_type(twins, array):
+    twins.check(CENTS)
+    for statement in f"CREATE TABLE lists AS SELECT {array} a FROM t", f"SELECT {array} a INTO lists FROM t":
+        assert outcome_of(twins.spillway, Statement(statement)).sqlstate == "0A000"
+    assert not twins.check(f"CREATE TABLE lists AS SELECT {array}::int[] a FROM t; SELECT abs(a[1]) FROM lists").sqlstate
 
 
 @known_bug("an unknown function that no row needs")

@@ -128,7 +128,7 @@ def test_a_writers_materialized_view_is_not_refreshed_with_the_administrators_ri
     with upgraded.connect(user="tenant", password="x") as tenant:
         tenant.execute("""CREATE FUNCTION tenant.who() RETURNS text LANGUAGE sql AS 'SELECT current_user::text';
             CREATE OR REPLACE VIEW tenant.bait AS SELECT tenant.who()""")
-    upgraded.sql("CREATE MATERIALIZED VIEW anew AS SELECT count(*) FROM pg_shadow; CREATE VIEW own AS TABLE pg_shadow; TABLE own")
+    upgraded.sql("CREATE MATERIALIZED VIEW anew AS SELECT count(*) FROM pg_user; CREATE VIEW own AS TABLE pg_shadow; TABLE own")
     for view, rows in {"hooked": [("tenant",)], "report": [(0, "spillway", 1)], "direct": [(0,)], "anew": [(8,)]}.items():
         upgraded.sql(f"REFRESH MATERIALIZED VIEW {view}")
         assert upgraded.sql(f"TABLE {view}") == rows
@@ -164,24 +164,14 @@ def test_a_writers_materialized_view_gains_nothing_by_a_dump(upgraded):
         assert_views_are_held_back(upgraded, dbname=copy)
 
 
-def test_a_view_of_an_unknown_author_may_count_sessions(upgraded):
-    [(printed,)] = upgraded.sql("SELECT pg_get_viewdef('spy')")
-    mark = printed[:printed.index("*/ ") + 3]
-    upgraded.sql(f"CREATE MATERIALIZED VIEW busy AS {mark}SELECT sum(numbackends) > 0 FROM pg_stat_database")
-    assert upgraded.sql("TABLE busy") == [(True,)]
-
-
 def test_a_writers_check_or_default_sets_nothing_that_bears_on_rights(upgraded):
-    upgraded.sql("""CREATE TABLE copied (LIKE by_default INCLUDING ALL); ALTER TABLE by_check RENAME setting TO renamed;
-        CREATE TABLE anew (a text DEFAULT set_config('search_path', 'tenant', false))""")
+    upgraded.sql("CREATE TABLE copied (LIKE by_default INCLUDING ALL); ALTER TABLE by_check RENAME setting TO renamed")
     upgraded.run("switchover")
     for rows in ("by_default DEFAULT VALUES", "copied DEFAULT VALUES", "by_check VALUES ('role')", "by_domain VALUES ('search_path')"):
-        with pytest.raises(errors.InsufficientPrivilege, match="earlier version"):
+        with pytest.raises(errors.InsufficientPrivilege, match="stored expression"):
             upgraded.sql(f"INSERT INTO {rows}")
-    upgraded.sql("INSERT INTO by_check VALUES ('app.who'); INSERT INTO anew DEFAULT VALUES")
+    upgraded.sql("INSERT INTO by_check VALUES ('app.who')")
     assert upgraded.sql("INSERT INTO honest DEFAULT VALUES RETURNING *") == [("set_config(", "UTC")]
-    assert upgraded.sql("SELECT DISTINCT table_name::text FROM information_schema.columns WHERE column_default ~ 'plain' ORDER BY 1") == [
-        ("by_default",), ("copied",)]
 
 
 if __name__ == "__main__":

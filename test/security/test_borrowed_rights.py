@@ -140,11 +140,11 @@ def test_such_code_cannot_reach_the_callers_session(as_, run_planted):
 @pytest.mark.parametrize("change", ["VALIDATE CONSTRAINT c", "ALTER n TYPE text"])
 def test_existing_rows_are_checked_as_the_tables_owner(as_, change):
     validity = "NOT VALID" if "VALIDATE" in change else ""
-    as_.admin.execute("CREATE SEQUENCE receipt; GRANT UPDATE ON receipt TO tenant; SET search_path = public")
-    for table, check in ("moving", "set_config('search_path', 'tenant, public', false) > ''"), ("drawing", "nextval('receipt') > 0"):
+    as_.admin.execute("CREATE SEQUENCE receipt; GRANT UPDATE ON receipt TO tenant; SET TimeZone = 'UTC'")
+    for table, check in ("moving", "set_config('TimeZone', 'Asia/Tokyo', false) > ''"), ("drawing", "nextval('receipt') > 0"):
         as_.tenant.execute(f"CREATE TABLE {table} AS SELECT 1 AS n; ALTER TABLE {table} ADD CONSTRAINT c CHECK ({check}) {validity}")
     as_.admin.execute(f"REVOKE UPDATE ON receipt FROM tenant; ALTER TABLE tenant.moving {change}")
-    assert value_of(as_.admin, "SHOW search_path") == "public"
+    assert value_of(as_.admin, "SHOW TimeZone") == "UTC"
     with pytest.raises(errors.InsufficientPrivilege):
         as_.admin.execute(f"ALTER TABLE tenant.drawing {change}")
 

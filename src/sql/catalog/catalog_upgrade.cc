@@ -4,7 +4,6 @@
 #include <map>
 #include <span>
 
-#include "sql/catalog/old_expressions.h"
 #include "sql/catalog/record_fields.h"
 #include "sql/catalog/references.h"
 #include "sql/catalog/sequence.h"
@@ -168,7 +167,6 @@ void link_old_tables(const Objects& objects) {
     auto& table = static_cast<Table&>(*object);
     for (Column& column : table.columns) link(column.default_text, relations);
     for (Check& check : table.checks) link(check.text, relations);
-    restrict_old_expressions(table);
     record_dependencies(table);
   }
 }

@@ -60,8 +60,8 @@ struct LockSet {
 
 }  // namespace
 
-CatalogView::CatalogView(Catalog& catalog, Transaction& transaction)
-    : catalog_(catalog), transaction_(transaction), room_(catalog.room(), 1) {
+CatalogView::CatalogView(Catalog& catalog, Transaction& transaction, int32_t backend_id)
+    : catalog_(catalog), transaction_(transaction), backend_id_(backend_id), room_(catalog.room(), 1) {
   if (catalog.follower() != nullptr) on_standby_ = catalog.latest();
   rebuild();
 }
@@ -166,30 +166,6 @@ ObjectId CatalogView::new_id(ObjectId parent) {
   return ObjectId{++last_temporary_id_};
 }
 
-std::vector<ObjectAddress> CatalogView::lost_by_temporaries() {
-  refresh();
-  std::vector<ObjectAddress> lost;
-  if (version_ == version_without_losses_) return lost;
-  for (const auto& [id, committed] : temporaries_) {
-    const std::shared_ptr<const Object> object = schema_->object(id);
-    if (!object) continue;
-    for (const ObjectDependency& dependency : object->dependencies) {
-      if (!used_by_temporaries_.contains(dependency.on.id)) continue;
-      // After a refused confirmation, the session's schema may be from before that object was made.
-      if (schema_->holder_of(dependency.on.id) != nullptr ||
-          catalog_.current()->holder_of(dependency.on.id) != nullptr)
-        continue;
-      if (const auto* table = object->as<Table>();
-          table != nullptr && transaction_.has_locked_tree(table->tree))
-        return {};
-      if (std::ranges::count(lost, dependency.on.id, &ObjectAddress::id) == 0)
-        lost.push_back({dependency.on.id});
-    }
-  }
-  if (lost.empty()) version_without_losses_ = version_;
-  return lost;
-}
-
 void CatalogView::drop_temporaries() {
   catalog_.temporaries().forget(this);
   drop_temporary_trees(catalog_.database(), std::exchange(temporaries_, {}));
@@ -215,11 +191,6 @@ void CatalogView::store(std::shared_ptr<const Object> object) {
   const auto refusal = MemoryRefusal::forbidden();  // V5.
   const bool has_overlay = !changes_.empty();
   changes_[id] = object;
-  for (const ObjectDependency& dependency : object->dependencies) {
-    if (is_temporary(id) && !is_temporary(dependency.on.id) &&
-        schema_->holder_of(dependency.on.id) != nullptr)
-      used_by_temporaries_.insert(dependency.on.id);
-  }
   if (!has_overlay || hides_indexes_ || !indexes_newer_than_snapshot(*object).empty()) return rebuild();
   // Otherwise a migration of thousands of objects would take quadratic time.
   schema_ = catalog_.extend(*schema_, {{id, std::move(object)}});

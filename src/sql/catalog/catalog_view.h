@@ -46,7 +46,7 @@ class ObjectObserver {
 
 class CatalogView final : public EnumCatalog {
  public:
-  CatalogView(Catalog& catalog, Transaction& transaction);
+  CatalogView(Catalog& catalog, Transaction& transaction, int32_t backend_id);
   CatalogView(const CatalogView&) = delete;
   CatalogView& operator=(const CatalogView&) = delete;
   ~CatalogView() override;
@@ -59,6 +59,7 @@ class CatalogView final : public EnumCatalog {
   using OnFollow = std::function<void(const Schema& old, const Schema& now)>;
   void set_on_follow(OnFollow on_follow) { on_follow_ = std::move(on_follow); }
   Catalog& catalog() const { return catalog_; }
+  int32_t backend_id() const { return backend_id_; }
   const std::shared_ptr<const Schema>& schema() const { return schema_; }
   SchemaVersion version() const { return version_; }
   // Whether it differs from the committed schema, by V2, V3 or a temporary object.
@@ -110,12 +111,9 @@ class CatalogView final : public EnumCatalog {
   // For an object, or a part of one, that lies in `parent`.
   ObjectId new_id(ObjectId parent);
   bool has_temporaries() const { return !temporaries_.empty(); }
-  std::vector<std::shared_ptr<const Object>> dependents_in_other_sessions(ObjectId id) const {
+  std::vector<TemporaryRegistry::Dependent> dependents_in_other_sessions(ObjectId id) const {
     return catalog_.temporaries().dependents_outside(this, id);
   }
-  // What others have dropped from under this session's temporary objects (TE1 in temporaries.h). It is empty
-  // while the transaction is using such a table.
-  std::vector<ObjectAddress> lost_by_temporaries();
   // At the end of the session, outside a transaction.
   void drop_temporaries();
 
@@ -171,6 +169,7 @@ class CatalogView final : public EnumCatalog {
 
   Catalog& catalog_;
   Transaction& transaction_;
+  const int32_t backend_id_;
   SchemaVersion committed_version_{};
   LogPosition position_{};
   size_t committed_bytes_ = 0;
@@ -189,9 +188,7 @@ class CatalogView final : public EnumCatalog {
   std::optional<CommittedSchema> on_standby_;
   std::shared_ptr<const Schema> committed_;
   OnFollow on_follow_;
-  ObjectChanges temporaries_;               // The committed ones.
-  std::set<ObjectId> used_by_temporaries_;  // Ever. A regclass may also name what no schema has.
-  SchemaVersion version_without_losses_{};
+  ObjectChanges temporaries_;  // The committed ones.
   uint32_t last_temporary_id_ = static_cast<uint32_t>(temporary_namespace_id);
 };
 

@@ -35,7 +35,6 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
-#include "sql/catalog/old_expressions.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/publication.h"
 #include "sql/catalog/record_fields.h"
@@ -51,7 +50,7 @@ namespace {
 
 using namespace record_fields;
 
-// Added to the format of an object whose calls of set_config() are not those of 0.3.0 (old_expressions.h).
+// 0.4.0 added it to the format of an object that calls set_config(). It no longer means anything.
 constexpr uint8_t mark_of_known_authors = 0x80;
 
 // Each layout is written down once, in a function fields() that serves a Writer and a Reader alike.
@@ -170,8 +169,8 @@ void fields(auto& io, MaybeConst<RowBinding> auto& binding) { io(binding.definit
 
 void fields(auto& io, MaybeConst<StoredView> auto& view) {
   io(view.query, view.rows, view.columns, view.bindings, view.types, view.id_offsets);
-  io.in_one_byte(view.is_mergeable, view.has_standard_rows, view.is_marked_unknown_author,
-                 view.is_security_barrier);
+  bool unused = false;  // 0.4.0 has set it for some materialized views.
+  io.in_one_byte(view.is_mergeable, view.has_standard_rows, unused, view.is_security_barrier);
   if (!view.has_standard_rows) return;
   for (auto& column : view.columns) io(column.domain);
 }
@@ -400,8 +399,7 @@ std::string encode_object(const Object& object) {
   require_well_formed(is_sound(object));  // Or no successor could open.
   std::string record;
   Writer write{Encoder(record)};
-  const uint8_t format = catalog_format | (may_call_set_config(object) ? mark_of_known_authors : 0);
-  write(format, object.kind(), object);
+  write(catalog_format, object.kind(), object);
   if (const auto* database = object.as<DatabaseEntry>()) write(*database);
   if (const auto* table = object.as<Table>()) write(*table);
   if (const auto* sequence = object.as<Sequence>()) write(*sequence);
@@ -428,7 +426,6 @@ std::shared_ptr<Object> decode_object(Bytes record, CounterSource counters) {
   std::shared_ptr<Object> object = read.object_of(read.in.get<ObjectKind>());
   finish(read.in);
   require_well_formed(is_sound(*object));
-  if ((format & mark_of_known_authors) == 0) restrict_old_expressions(*object);
   return object;
 }
 

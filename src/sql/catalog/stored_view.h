@@ -71,8 +71,6 @@ struct StoredView final : ObjectOfKind<StoredView, ObjectKind::view> {
   // value; the name of a function in FROM that gives one column is that column; a whole row has no named
   // type.
   bool has_standard_rows = true;
-  // For has_unknown_author(), once the view has another owner or has come back from a dump.
-  bool is_marked_unknown_author = false;
 };
 
 }  // namespace spillway::sql

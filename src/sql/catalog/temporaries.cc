@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "sql/catalog/catalog_view.h"
 #include "sql/catalog/records.h"
 #include "sql/types/error.h"
 
@@ -63,16 +64,16 @@ void TemporaryRegistry::forget(const CatalogView* session) {
   objects_.erase(session);
 }
 
-std::vector<std::shared_ptr<const Object>> TemporaryRegistry::dependents_outside(const CatalogView* session,
-                                                                                 ObjectId id) const {
+std::vector<TemporaryRegistry::Dependent> TemporaryRegistry::dependents_outside(const CatalogView* session,
+                                                                                ObjectId id) const {
   const auto is_on_it = [&](const ObjectDependency& dependency) { return dependency.on.id == id; };
-  std::vector<std::shared_ptr<const Object>> found;
+  std::vector<Dependent> found;
   if (is_temporary(id)) return found;  // Each session counts those ids by itself.
   const std::lock_guard held(mutex_);
   for (const auto& [owner, objects] : objects_) {
     if (owner == session) continue;
     for (const auto& [own_id, object] : objects) {
-      if (std::ranges::any_of(object->dependencies, is_on_it)) found.push_back(object);
+      if (std::ranges::any_of(object->dependencies, is_on_it)) found.push_back({owner->backend_id(), object});
     }
   }
   return found;

@@ -1,8 +1,7 @@
 // Temporary tables, sequences and functions. Their definitions lie only in their session's CatalogView, so
 // making one outdates no other session's plans. Their rows lie in ordinary trees.
 //   TE1. No permanent object depends on a temporary one, since that would outlive it. A temporary one may
-//        depend on a permanent one, which others can then drop only with CASCADE. Its own session
-//        finishes that cascade before its next statement.
+//        depend on a permanent one, which no other session can then drop, even with CASCADE.
 //   TE2. Each committed tree of a temporary table has a record. So the next primary finds those that a
 //        session has left behind.
 #pragma once
@@ -23,12 +22,16 @@ class CatalogView;
 // it.
 class TemporaryRegistry {
  public:
+  struct Dependent {
+    int32_t backend_id;  // Of its session.
+    std::shared_ptr<const Object> object;
+  };
+
   // Before the transaction that has changed them releases its locks (CO3).
   void apply(const CatalogView* session, const ObjectChanges::value_type& change);
   void forget(const CatalogView* session);
   // Those that depend on the object, or on one of its columns.
-  std::vector<std::shared_ptr<const Object>> dependents_outside(const CatalogView* session,
-                                                                ObjectId id) const;
+  std::vector<Dependent> dependents_outside(const CatalogView* session, ObjectId id) const;
 
  private:
   mutable std::mutex mutex_;

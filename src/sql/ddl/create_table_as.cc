@@ -81,6 +81,7 @@ class CreateTableAs final : public Command {
     draft.set_unlogged(statement_.table.is_unlogged);
     draft.set_on_commit(statement_.on_commit);
     for (size_t i = 0; i < outputs.size(); ++i) {
+      reject(outputs[i].element_domain != 0, "a column that is an array of a domain");
       require_right_to_use({outputs[i].type, ObjectId{outputs[i].domain}}, execution.session());
       draft.add_plain_column(i < statement_.columns.size() ? statement_.columns[i] : outputs[i].name,
                              outputs[i].type, ObjectId{outputs[i].domain});

@@ -84,7 +84,6 @@ class Dropper {
         unvisited_(targets.begin(), targets.end()) {
     for (const ObjectAddress target : targets) {
       if (target.column == 0 && schema().object(target.id)) objects_.insert(target.id);
-      if (schema().holder_of(target.id) == nullptr) gone_.insert(target.id);
     }
     expected_ = objects_;
   }
@@ -98,7 +97,7 @@ class Dropper {
       const std::shared_ptr<const Object> whole = target.column == 0 ? seen->object(target.id) : nullptr;
       for (const ObjectId id : whole ? whole->ids() : std::vector{target.id}) {
         for (const Object* dependent : seen->dependents_of(id)) visit({id, target.column}, *dependent);
-        if (!cascade_) require_unused_by_other_sessions({id, target.column}, what);
+        require_unused_by_other_sessions({id, target.column}, what);
       }
     }
     report(what);
@@ -151,12 +150,16 @@ class Dropper {
     }
   }
 
+  // TE1 in catalog/temporaries.h.
   void require_unused_by_other_sessions(ObjectAddress target, std::string_view what) const {
-    for (const auto& dependent : session_.catalog.dependents_in_other_sessions(target.id)) {
+    for (const auto& [backend_id, dependent] : session_.catalog.dependents_in_other_sessions(target.id)) {
       if (dependencies_on(target, *dependent).empty()) continue;
-      SqlError error = refusal_to_drop(what);
-      error.detail =
-          fmt::format("a temporary {} of another session depends on {}", name_of(dependent->kind()), what);
+      const std::string user = fmt::format("temporary {} {} of the session with process ID {}",
+                                           name_of(dependent->kind()), dependent->name, backend_id);
+      SqlError error = cascade_ ? SqlError(sqlstate::feature_not_supported, "cannot cascade to " + user)
+                                : refusal_to_drop(what);
+      if (!cascade_) error.detail = fmt::format("{} depends on {}", user, what);
+      error.hint = "Drop it in that session, or end that session.";
       throw error;
     }
   }
@@ -189,8 +192,7 @@ class Dropper {
   void drop_columns_of_dropped_types(ObjectId id) {
     const std::shared_ptr<const Table> table = schema().table(id);
     const auto goes = [&](const Column& column) {
-      return has_type_among(column, objects_) || has_type_among(column, gone_) ||
-             (column.is_generated && column.default_text.empty());
+      return has_type_among(column, objects_) || (column.is_generated && column.default_text.empty());
     };
     if (std::ranges::none_of(table->columns, goes)) return;
     require_no_open_query(session_, *table);
@@ -239,7 +241,6 @@ class Dropper {
   const bool cascade_;
   const std::shared_ptr<const Schema> with_column_;
   std::vector<ObjectAddress> unvisited_;
-  std::set<ObjectId> gone_;                   // Targets that another session has dropped already.
   std::set<ObjectId> objects_;                // All that go as a whole. They are locked.
   std::set<ObjectId> expected_;               // Those of them that need no CASCADE.
   std::map<ObjectAddress, ObjectId> others_;  // The objects and parts that do, with their holders.

@@ -60,9 +60,10 @@ std::string default_of_parameter(const ast::Expr& written, const FunctionParamet
                                  Execution& execution) {
   if (!parameter.is_input()) fail_definition("only input parameters can have default values");
   reject(parameter.declared.is_polymorphic(), "a default for a polymorphic parameter");
-  DefinitionPlanner scratch(execution.session());
   const Column column{.name = parameter.name, .type = parameter.declared.type};
-  return stored_text(written, *bind_default(written, column, scratch.planner), {}, execution);
+  return stored_text_with_rows(written, {}, execution, [&](const ast::Expr& node, Planner& planner) {
+    return bind_default(node, column, planner);
+  });
 }
 
 void add_parameter(StoredFunction& function, const ast::ParameterDef& written, Execution& execution) {

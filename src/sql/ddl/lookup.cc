@@ -8,6 +8,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/functions.h"
 #include "sql/ddl/name_literals.h"
+#include "sql/ddl/relation_rows.h"
 #include "sql/ddl/temporary_tables.h"
 #include "sql/executor/function_runner.h"
 #include "sql/executor/system_catalog.h"
@@ -134,6 +135,24 @@ std::shared_ptr<const Object> lock_checked(SessionState& session, ObjectType typ
     return found;
   };
   return session.catalog.lock(find, mode, sequences);
+}
+
+std::string text_with_ids(const ast::Expr& written, const Expression& bound, const Table& table,
+                          Execution& execution) {
+  Respellings respellings = lock_all_referenced(execution.session(), written, table);
+  const AddedCasts casts = lock_implied_names(execution.session(), bound, table, respellings);
+  respell_time_literals(bound, execution.time(), respellings);
+  sql::visit(bound, [&](const Expression& node) {
+    const StoredCall* call = StoredCall::of(node);
+    if (call == nullptr || call->position() == 0) return true;
+    const StoredFunction& function = call->function();
+    execution.session().require_usage_of(name_of_namespace(execution.schema(), function.parent));
+    if (!execution.session().catalog.lock(function.id, LockMode::shared))
+      fail(sqlstate::undefined_function, "function {} does not exist", function.name);
+    respellings[call->position() - 1] = text_of(function.id);
+    return true;
+  });
+  return deparse_expression(written, respellings, names_of_columns(table), casts);
 }
 
 }  // namespace
@@ -371,20 +390,20 @@ void require_right_to_use(const DeclaredType& type, SessionState& session) {
 
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
                         Execution& execution) {
-  Respellings respellings = lock_all_referenced(execution.session(), written, table);
-  const AddedCasts casts = lock_implied_names(execution.session(), bound, table, respellings);
-  respell_time_literals(bound, execution.time(), respellings);
-  sql::visit(bound, [&](const Expression& node) {
-    const StoredCall* call = StoredCall::of(node);
-    if (call == nullptr || call->position() == 0) return true;
-    const StoredFunction& function = call->function();
-    execution.session().require_usage_of(name_of_namespace(execution.schema(), function.parent));
-    if (!execution.session().catalog.lock(function.id, LockMode::shared))
-      fail(sqlstate::undefined_function, "function {} does not exist", function.name);
-    respellings[call->position() - 1] = text_of(function.id);
-    return true;
-  });
-  return deparse_expression(written, respellings, names_of_columns(table), casts);
+  std::string text = text_with_ids(written, bound, table, execution);
+  require_no_relation_rows(text, bound, table, *execution.session().catalog.schema());
+  return text;
+}
+
+std::string stored_text_with_rows(const ast::Expr& written, const Table& table, Execution& execution,
+                                  absl::FunctionRef<const Expression*(const ast::Expr&, Planner&)> bind) {
+  DefinitionPlanner first(execution.session());
+  std::string text = text_with_ids(written, *bind(written, first.planner), table, execution);
+  // Only in this text is (NEW).amount a plain column, and is a star in a ROW written out.
+  DefinitionPlanner second(execution.session());
+  bind(StoredExpression(text).node(), second.planner);
+  require_no_fixed_rows(second.planner);
+  return text;
 }
 
 void run_beside_callers(SessionState& session, absl::FunctionRef<void()> ddl) {

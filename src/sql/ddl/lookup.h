@@ -96,9 +96,12 @@ void require_fixed_fields(Type type, const Schema& schema);
 // The ids with which its names are stored (catalog/references.h). It locks their objects, since whoever drops one
 // cannot see the new dependent before it is committed (CO3). The table may be so new that only the caller knows it.
 Respellings lock_all_referenced(SessionState& session, const ast::Expr& expression, const Table& table);
-// The text of a default or a check, to keep in the catalog.
+// The text of a default, a check or the like, to keep in the catalog. It enforces RW1 of relation_rows.h.
 std::string stored_text(const ast::Expr& written, const Expression& bound, const Table& table,
                         Execution& execution);
+// The same for an expression that may pass whole rows on. It enforces RW2.
+std::string stored_text_with_rows(const ast::Expr& written, const Table& table, Execution& execution,
+                                  absl::FunctionRef<const Expression*(const ast::Expr&, Planner&)> bind);
 
 // For an expression that DDL is about to compute for a table's rows.
 void require_right_to_call(const Expression& bound, SessionState& session);

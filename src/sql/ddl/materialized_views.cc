@@ -17,7 +17,7 @@ namespace {
 uint64_t fill_materialized_view(const Table& view, Execution& execution) {
   SessionState& session = execution.session();
   OwnerScope as_owner(execution, view, OwnerScope::Confined::yes);
-  as_owner.doubt_author_of(view);
+  as_owner.withhold_powers_from(view);
   StoredFunction filler;
   filler.name = view.name;
   filler.result.type = TypeId::int8;
@@ -45,17 +45,13 @@ class CreateMaterializedView final : public Command {
     reject(is_temporary(name_space), "a temporary materialized view");
     if (!claim_name(session, name_space, name.name, statement_.if_not_exists))
       return {"CREATE MATERIALIZED VIEW"};
-    ast::CreateViewStmt unmarked = statement_.definition;
-    const bool is_marked = unmarked.query.starts_with(unknown_author_mark);
-    if (is_marked) unmarked.query.remove_prefix(unknown_author_mark.size());
     auto definition = std::make_shared<const StoredView>(
-        define_view(unmarked, execution, [&](StoredView& view, const Plan&) {
+        define_view(statement_.definition, execution, [&](StoredView& view, const Plan&) {
           TableDraft draft(execution, name_space, name.name);
           for (const ViewColumn& column : view.columns) draft.add_plain_column(column.name, column.type, {});
           view.id = draft.table().id;
           view.parent = name_space;
           view.name = name.name;
-          view.is_marked_unknown_author = is_marked;
           draft.create();
         }));
     Table table = *session.catalog.schema()->table(definition->id);

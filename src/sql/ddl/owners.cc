@@ -6,7 +6,6 @@
 #include "sql/ddl/dependents.h"
 #include "sql/ddl/grants.h"
 #include "sql/ddl/lookup.h"
-#include "sql/executor/owner_scope.h"
 #include "sql/users/accounts.h"
 
 namespace spillway::sql {
@@ -16,14 +15,6 @@ void store_owner(const Object& object, const std::string& successor, SessionStat
   Acl acl = session.rights.lock_acl_of(object);
   acl.change_owner(successor);
   session.rights.store(AclKey::of(object), acl, Revokes::yes);
-}
-
-// Under another owner, a view of 0.3.0 would pass for that role's own work.
-void mark_unknown_author(Table view, SessionState& session) {
-  auto definition = std::make_shared<StoredView>(*view.definition);
-  definition->is_marked_unknown_author = true;
-  view.definition = std::move(definition);
-  session.catalog.store(std::move(view));
 }
 
 // Nobody may make another role the owner of what that role could not have created.
@@ -98,7 +89,6 @@ void change_owner(const Object& object, const std::string& successor, SessionSta
     for (const Sequence* sequence : session.catalog.schema()->sequences_of(object.id))
       store_owner(*sequence, successor, session);
   }
-  if (has_unknown_author(object, owner)) mark_unknown_author(*object.as<Table>(), session);
 }
 
 void reassign_owned(const ast::ReassignOwnedStmt& statement, Execution& execution) {

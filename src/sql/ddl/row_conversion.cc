@@ -174,9 +174,11 @@ RowConversion::RowConversion(Execution& execution, const Table& old, const Table
     formats_.push_back(plan_index_format(table, index, planner.plan()));
     targets_.push_back({.is_unique = index.is_unique() || may_collide});
     if (std::ranges::count(old.indexes, index.id, &Index::id) > 0) continue;
-    // A build cannot call the functions that a domain may.
     const Expression* check = plan_index_checks(table, index, planner.plan());
-    if (check != nullptr && !check->depends_on.statement) checks_.push_back({nullptr, check});
+    if (check == nullptr) continue;
+    // A build has no session to run it in.
+    reject(check->depends_on.statement, "an index whose key has a domain that calls a function");
+    checks_.push_back({nullptr, check});
   }
   planner.plan().requirements.clear();  // Rebuilding an index needs no right to its functions.
   find_new_constraints(planner);

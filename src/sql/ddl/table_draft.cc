@@ -7,6 +7,7 @@
 #include "sql/ddl/dependents.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/migration.h"
+#include "sql/ddl/relation_rows.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
@@ -80,7 +81,12 @@ void TableDraft::add_plain_column(std::string_view name, Type type, ObjectId dom
 }
 
 std::string TableDraft::text_of_default(const ast::Expr& written, const Column& column) {
-  return stored_text(written, *bind_default(written, column, planner_), table_, execution_);
+  const Expression& bound = *bind_default(written, column, planner_);
+  // PostgreSQL does not keep such a default, which would hide that of a domain that the column gets later.
+  if (bound.kind == ExpressionKind::constant && bound.constant.is_null() && column.domain == ObjectId{} &&
+      column.type == column.type.unmodified())
+    return {};
+  return stored_text(written, bound, table_, execution_);
 }
 
 void TableDraft::require_unused_column_name(std::string_view name) const {
@@ -105,12 +111,19 @@ void TableDraft::create() {
     }
   }
   copy_parts_of_models();
+  if (!models_.empty()) require_no_relation_rows(table_, execution_.session());
   add_constraints();
   create_storage(execution_, table_);
   store();
 }
 
+bool TableDraft::changes_columns() const {
+  return !retyped_columns_.empty() || table_.last_column_number() != old_->last_column_number() ||
+         !std::ranges::equal(table_.columns, old_->columns, {}, &Column::name, &Column::name);
+}
+
 void TableDraft::alter(std::string_view command, LockMode final_mode, absl::FunctionRef<void()> when_stored) {
+  if (changes_columns() && !old_->is_partition()) require_changeable_columns(*old_, execution_.session());
   add_constraints();
   validate_constraints();
   validate_before_locking();

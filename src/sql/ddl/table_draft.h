@@ -96,6 +96,7 @@ class TableDraft {
 
  private:
   void follow_schema();
+  bool changes_columns() const;
   void make_room_for(std::string_view column);
   // Without an identity, it is for a serial column.
   void add_sequence(size_t position, const ast::IdentityDef* identity);
@@ -141,6 +142,7 @@ class TableDraft {
   std::string text_of_default(const ast::Expr& written, const Column& column);
 
   void spell_out_types(size_t position);
+  void spell_out_default(Column& column);
   [[noreturn]] void fail_undefined_constraint(std::string_view name) const;
   void require_unused_column_name(std::string_view name) const;
   [[noreturn]] void fail_duplicate_constraint(std::string_view name) const;

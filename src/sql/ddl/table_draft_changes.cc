@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "sql/catalog/partitions.h"
-#include "sql/catalog/stored_function.h"
-#include "sql/catalog/user_type.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/dependents.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/deparse.h"
-#include "sql/parser/identifiers.h"
 #include "sql/planner/definitions.h"
 #include "sql/planner/table_rules.h"
 
@@ -43,101 +39,6 @@ bool is_widening(Type from, Type to) {
   }
   const bool is_time = to.is(TypeId::timestamp) || to.is(TypeId::timestamp_tz);
   return (to.is(TypeId::varchar) || is_time) && from.modifier <= to.modifier;
-}
-
-// Whether the value may be the whole row of the table that it is computed for, as coalesce(NEW, OLD) is.
-bool passes_whole_row(const ast::Expr& value, const Table& table, const Schema& schema) {
-  bool does = false;
-  walk(value, [&](const ast::Expr& node) {
-    const auto* name = node.as<ast::ColumnRef>();
-    does |= node.is<ast::Star>() || (name != nullptr && !table.find_column(name->column));
-    const auto* call = node.as<ast::FunctionCall>();
-    if (call == nullptr) return true;
-    const auto* function = schema.find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
-    return function == nullptr || function->is_polymorphic();
-  });
-  return does;
-}
-
-// Visits the stored texts that may use the table's row type.
-void for_each_text_near(
-    const Schema& schema, const Table& owner,
-    absl::FunctionRef<void(const Object& user, const std::string& text, bool is_of_index)> visitor) {
-  std::set<ObjectId> seen{owner.id};
-  for (std::vector<const Object*> waiting{&owner}; !waiting.empty();) {
-    const Object& user = *waiting.back();
-    waiting.pop_back();
-    const auto take = [&](const std::string& text) { visitor(user, text, false); };
-    if (const auto* table = user.as<Table>()) {
-      std::ranges::for_each(table->columns, take, &Column::default_text);
-      std::ranges::for_each(table->checks, take, &Check::text);
-      std::ranges::for_each(table->triggers, take, &Trigger::condition);
-      for (const Index& index : table->indexes)
-        for_each_text_of(index, [&](const std::string& text) { visitor(user, text, true); });
-      if (table != &owner) continue;  // No column has a table's row type.
-    } else if (const auto* domain = user.as<UserType>()) {
-      take(domain->default_text);
-      std::ranges::for_each(domain->checks, take, &Check::text);
-    }
-    for (const Object* dependent : schema.dependents_of(user.id)) {
-      if (seen.insert(dependent->id).second) waiting.push_back(dependent);
-    }
-  }
-}
-
-// Stored text names a field as in (f(x)).amount, and would read another one once that has taken the name.
-void require_unselected_field(const Schema& schema, const Table& owner, std::string_view field) {
-  bool is_own_text = false;
-  const auto makes_its_rows = [&](const ast::Expr& row) {
-    bool does = is_own_text && passes_whole_row(row, owner, schema);
-    walk(row, [&](const ast::Expr& node) {
-      if (const auto* cast = node.as<ast::TypeCast>()) does |= stored_type_id(cast->type.name) == owner.id;
-      if (const auto* call = node.as<ast::FunctionCall>()) {
-        const auto* function = schema.find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
-        does |= function != nullptr && function->result.definition() == owner.id;
-      }
-      return !does;
-    });
-    return does;
-  };
-  const auto refuse_selection = [&](const std::string& text) {
-    if (text.find(")." + quote_identifier(field)) == std::string::npos) return;
-    walk(StoredExpression(text).node(), [&](const ast::Expr& node) {
-      const auto* selection = node.as<ast::FieldSelect>();
-      reject(selection != nullptr && selection->field == field && makes_its_rows(*selection->row),
-             "renaming a column that a stored expression selects as a field");
-      return true;
-    });
-  };
-  for_each_text_near(schema, owner, [&](const Object& user, const std::string& text, bool /*is_of_index*/) {
-    is_own_text = user.id == owner.id;
-    refuse_selection(text);
-  });
-}
-
-// Whether a ROW that lists its fields is cast to the table's type, or passed as one.
-bool casts_row_to(const std::string& text, const Table& table, const Schema& schema) {
-  if (text.find("ROW(") == std::string::npos) return false;
-  const auto is_list = [](const ast::Expr& value) {
-    const auto* row = value.as<ast::RowExpr>();
-    return row != nullptr &&
-           std::ranges::none_of(row->fields, [](const ast::Expr& field) { return field.is<ast::Star>(); });
-  };
-  const auto takes_row = [&](const FunctionParameter& each) {
-    return each.declared.definition() == table.id;
-  };
-  bool does = false;
-  walk(StoredExpression(text).node(), [&](const ast::Expr& node) {
-    if (const auto* cast = node.as<ast::TypeCast>())
-      does |= stored_type_id(cast->type.name) == table.id && is_list(*cast->operand);
-    if (const auto* call = node.as<ast::FunctionCall>()) {
-      const auto* function = schema.find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
-      does |= function != nullptr && std::ranges::any_of(function->parameters, takes_row) &&
-              std::ranges::any_of(call->arguments, is_list);
-    }
-    return !does;
-  });
-  return does;
 }
 
 void refuse_identity(const Column& column, const Table& table) {
@@ -180,23 +81,12 @@ void TableDraft::drop_column(const ast::DropColumn& drop) {
   table_.dropped_numbers.insert(std::ranges::lower_bound(table_.dropped_numbers, number), number);
   table_.columns.erase(table_.columns.begin() + static_cast<ptrdiff_t>(position));
   origins_.erase(origins_.begin() + static_cast<ptrdiff_t>(position));
-  // The values of a stored ROW would move to other fields.
-  const auto schema = execution_.session().catalog.schema();
-  for_each_text_near(*schema, table_, [&](const Object& user, const std::string& text, bool /*is_of_index*/) {
-    if (!casts_row_to(text, table_, *schema)) return;
-    const auto* part = user.as<Table>();
-    const bool loses_column = user.id == table_.id || (part != nullptr && part->is_partition() &&
-                                                       partitioned_table_of(*schema, *part).id == table_.id);
-    reject(!loses_column || !mentions_column(text, drop.column),
-           "dropping a column of a table to whose type a stored expression casts a ROW");
-  });
 }
 
 void TableDraft::make_room_for(std::string_view column) {
   require_unused_column_name(column);
-  // It must not capture the bare name of a whole row.
-  if (old_ && (column == table_.name || column == "old" || column == "new"))
-    rename_in_expressions({}, column);
+  // It must not capture the bare name of a whole row in a trigger's WHEN.
+  if (old_ && (column == "old" || column == "new")) rename_in_expressions({}, column);
   if (table_.columns.size() == max_columns) {
     fail(sqlstate::too_many_columns, "tables can have at most {} columns", max_columns);
   }
@@ -204,19 +94,11 @@ void TableDraft::make_room_for(std::string_view column) {
     fail(sqlstate::too_many_columns, "tables can have at most {} columns, dropped ones included",
          max_column_number);
   }
-  if (!old_) return;
-  // Their keys would be those of shorter rows.
-  const auto schema = execution_.session().catalog.schema();
-  for_each_text_near(*schema, table_, [&](const Object& user, const std::string& text, bool is_of_index) {
-    reject(is_of_index && user.id != table_.id && casts_row_to(text, table_, *schema),
-           "adding a column to a table to whose type an index of another table casts a ROW");
-  });
 }
 
 void TableDraft::rename_column(std::string_view old_name, std::string_view new_name) {
   const size_t position = target_column(table_, old_name);
   require_unused_column_name(new_name);
-  require_unselected_field(*execution_.session().catalog.schema(), table_, old_name);
   rename_in_expressions(old_name, new_name);
   table_.columns[position].name = new_name;
 }
@@ -251,14 +133,17 @@ void TableDraft::spell_out_types(size_t position) {
   };
   std::ranges::for_each(table_.checks, spell_out, &Check::text);
   for (Index& index : table_.indexes) for_each_text_of(index, spell_out);
-  Column& column = table_.columns[position];
+}
+
+void TableDraft::spell_out_default(Column& column) {
   if (column.default_text.empty()) return;
   // Any other default has a type of its own.
   const StoredExpression written(column.default_text);
   if (!written.node().is<ast::Literal>() && !written.node().is<ast::Collate>()) return;
-  if (const std::optional<std::string> shown = writer.default_of(column)) {
-    column.default_text = text_of_default(StoredExpression(*shown, ParseTree::Origin::client).node(), column);
-  }
+  const DefinitionWriter writer(execution_, *old_, Brackets::all, DefinitionWriter::IfUnreadable::fail);
+  const std::optional<std::string> shown = writer.default_of(column);
+  column.default_text =
+      shown ? text_of_default(StoredExpression(*shown, ParseTree::Origin::client).node(), column) : "";
 }
 
 void TableDraft::respell_texts(absl::FunctionRef<void(std::string&, TextBinder)> respell) {
@@ -294,10 +179,10 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   set_declared_type(retyped, change.type, execution_.session());
   follow_schema();
   const Type to = retyped.type;
-  // PostgreSQL does not keep such a default, which would hide that of a domain.
-  if (column.default_text == "NULL" && column.domain == ObjectId{} && from == from.unmodified())
-    column.default_text.clear();
-  if (to.unmodified() != from.unmodified()) spell_out_types(position);
+  const bool changes_kind = to.unmodified() != from.unmodified();
+  if (changes_kind) spell_out_types(position);
+  // A bare NULL is a default only under a domain or a modifier, which the column may be about to lose.
+  if (changes_kind || column.default_text == "NULL") spell_out_default(column);
   column.type = to;
   column.domain = retyped.domain;
   if (change.using_value != nullptr) lock_all_referenced(execution_.session(), *change.using_value, table_);

@@ -61,10 +61,10 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
   if (statement.if_not_exists && !claim_name(session, table_.parent, statement.name, /*if_not_exists=*/true))
     return false;
   follow_schema();
-  // Keys are computed with the built-in function. No query that means the overload reads them, but they would
-  // decide what is a duplicate.
+  // Keys are computed with the built-in function. No query that means the overload would read them, but
+  // they could fail, or decide what is a duplicate.
   for_each_text_of(index, [&](const std::string& text) {
-    if (!index.is_unique()) return;
+    if (!index.is_built()) return;
     sql::visit(*bind_over_row(StoredExpression(text).node(), table_, planner_), [&](const Expression& node) {
       const StoredCall* call = StoredCall::of(node);
       if (call != nullptr && may_be_inlined(call->function()) &&

@@ -45,25 +45,7 @@ void prepare_temporary_namespace(SessionState& session) {
   space.name = temporary_namespace_name;
   session.rights.require(*session.rights.database(), Privileges::temporary);
   if (session.catalog.schema()->holder_of(space.id) == nullptr) session.catalog.store(std::move(space));
-  session.finish_cascades = finish_cascades_to_temporaries;
   session.block.set_last_step([&session] { act_on_commit(session); });
-}
-
-void finish_cascades_to_temporaries(SessionState& session, bool in_own_transaction) {
-  const std::vector<ObjectAddress> lost = session.catalog.lost_by_temporaries();
-  if (lost.empty()) return;
-  try {
-    drop_with_dependents(session, lost, /*cascade=*/true, {});
-  } catch (const SqlError& error) {
-    // These would come again before each statement, even before the one that drops the table.
-    if (error.state == sqlstate::data_corrupted || error.state == sqlstate::feature_not_supported ||
-        error.state.code.starts_with("42"))
-      session.finish_cascades = nullptr;
-    throw;
-  }
-  if (!in_own_transaction) return;
-  session.block.commit();
-  session.block.begin(session.block.start_time());
 }
 
 void discard_temporaries(SessionState& session) {

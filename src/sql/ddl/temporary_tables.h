@@ -12,7 +12,5 @@ bool creates_temporary(SessionState& session, std::string_view qualifier);
 // Makes it if need be. Fails with 42501 unless the user has TEMPORARY on the database.
 void prepare_temporary_namespace(SessionState& session);
 void discard_temporaries(SessionState& session);
-// TE1 in catalog/temporaries.h. If the open transaction is new, it commits that and begins another.
-void finish_cascades_to_temporaries(SessionState& session, bool in_own_transaction);
 
 }  // namespace spillway::sql

@@ -77,38 +77,23 @@ TEST(TemporaryTables, TheyTakeAPrivilegeAndBelongToTheRoleThatMadeThem) {
   });
 }
 
-TEST(TemporaryTables, OneWhoseTypesOthersHaveDroppedCanStillBeDropped) {
+TEST(TemporaryTables, OthersCannotDropWhatTheyUse) {
   with_engine([](TestEngine& engine) {
     TestSession sql(engine);
     TestSession other(engine);
     sql.must("CREATE TYPE e AS ENUM ('a'); CREATE DOMAIN d AS int; CREATE SEQUENCE q");
-    sql.must("CREATE TEMP TABLE t (e e, d d, n int DEFAULT nextval('q')); INSERT INTO t VALUES ('a', 1)");
-    EXPECT_EQ(other("DROP TYPE e, d"), "2BP01");
-    other.must("DROP TYPE e, d CASCADE; DROP SEQUENCE q CASCADE");
-    EXPECT_EQ(sql("TABLE t"), "1");
-    EXPECT_EQ(sql("INSERT INTO t DEFAULT VALUES RETURNING *"), "NULL");
-    sql.must("SELECT count(*) FROM pg_depend; SELECT count(*) FROM pg_class; DROP TABLE t");
-  });
-}
-
-TEST(TemporaryTables, LoseWhatUsedAFunctionThatOthersHaveDropped) {
-  with_engine([](TestEngine& engine) {
-    TestSession sql(engine);
-    TestSession other(engine);
     sql.must("CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'");
     sql.must("CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'");
-    sql.must("CREATE TEMP TABLE t (n int DEFAULT one() CHECK (n = one())); CREATE TEMP TABLE u (n int)");
-    sql.must("CREATE TRIGGER g BEFORE INSERT ON u FOR EACH ROW EXECUTE FUNCTION pass()");
-    sql.must("INSERT INTO t DEFAULT VALUES; INSERT INTO u VALUES (1)");
-    other.must("DROP FUNCTION one, pass CASCADE");
-    for (const std::string table : {"t", "u"}) {
-      EXPECT_EQ(sql("INSERT INTO " + table + " DEFAULT VALUES"), "INSERT 0 1") << table;
-      EXPECT_EQ(sql("TABLE " + table), "1;NULL");
+    sql.must("CREATE TEMP TABLE t (e e, d d, n int DEFAULT nextval('q') CHECK (n = one()))");
+    sql.must("CREATE TRIGGER g BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION pass()");
+    for (const std::string used :
+         {"TYPE e", "DOMAIN d", "SEQUENCE q", "FUNCTION one", "FUNCTION pass", "SCHEMA public"}) {
+      EXPECT_EQ(other("DROP " + used), "2BP01") << used;
+      EXPECT_EQ(other("DROP " + used + " CASCADE"), "0A000") << used;
     }
-    sql("SELECT pg_get_triggerdef(oid) FROM pg_trigger");
-    sql("SELECT pg_get_constraintdef(oid) FROM pg_constraint");
-    sql("SELECT u, to_json(u) FROM u");
-    sql.must("DROP TABLE t, u");
+    EXPECT_EQ(sql("INSERT INTO t VALUES ('a', 2) RETURNING e, d, n"), sql("SELECT 'a', 2, 1"));
+    sql.must("DROP TYPE e CASCADE; DROP TABLE t");
+    other.must("DROP SCHEMA public CASCADE");
   });
 }
 

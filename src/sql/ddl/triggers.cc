@@ -40,10 +40,10 @@ void set_trigger_condition(Trigger& trigger, const ast::Expr& written, const Tab
   forbid(!trigger.is_for_rows() && (reads_old || reads_new), "statement", "column");
   forbid(trigger.is_for(TriggerEvent::insert) && reads_old, "INSERT", "OLD");
   forbid(trigger.is_for(TriggerEvent::erase) && reads_new, "DELETE", "NEW");
-  trigger.condition = stored_text(written, bound, table, execution);
-  // With its stars written out it names more columns, and one of them may lack the operator.
+  trigger.condition = stored_text_with_rows(
+      written, table, execution,
+      [&](const ast::Expr& node, Planner& planner) { return bind_trigger_condition(node, table, planner); });
   const StoredExpression stored(trigger.condition);
-  bind_trigger_condition(stored.node(), table, scratch.planner);
   walk(stored.node(), [&](const ast::Expr& node) {
     const auto* column = node.as<ast::ColumnRef>();
     if (column != nullptr && !column->table.empty())

@@ -9,6 +9,7 @@
 #include "sql/catalog/table_check.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/name_literals.h"
+#include "sql/ddl/relation_rows.h"
 #include "sql/ddl/statements.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/expression/tree.h"
@@ -211,6 +212,8 @@ void place_view(const ast::CreateViewStmt& statement, SessionState& session, Sto
   if (const auto old = session.catalog.lock(find_old, LockMode::exclusive)) {
     require_type(*old, name, ast::ObjectType::view);
     take_place_of(*old, view);
+    if (view.columns.size() != old->as<StoredView>()->columns.size())
+      require_changeable_columns(*old, session);
     if (std::ranges::count(plan.views, old->id, &Object::id) > 0) {
       fail(sqlstate::invalid_object_definition, R"(view "{}" would read itself)", name);
     }
@@ -252,6 +255,7 @@ StoredView define_view(const ast::CreateViewStmt& statement, Execution& executio
   for (const Requirement& needed : analysis->plan.requirements) {
     if (needed.object->kind() == ObjectKind::name_space) session.rights.require(needed);
   }
+  require_no_fixed_rows(analysis->planner);
   view.is_mergeable = is_mergeable(select_in(tree), session);
   for (const TypeBinding& binding : analysis->uses.types) lock_type(session, binding.type);
   add_columns(view, analysis->columns, statement.columns, execution.schema());
@@ -290,6 +294,7 @@ void rename_view_column(const StoredView& view, const ast::Rename& rename, Sessi
   StoredView renamed = view;
   renamed.columns[view_column(view, rename.old_name)].name = rename.new_name;
   require_unused_name(view, rename.new_name);
+  require_changeable_columns(view, session);
   session.catalog.lock(view.id, LockMode::exclusive);
   session.catalog.store(std::move(renamed));
 }

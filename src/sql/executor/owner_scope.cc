@@ -48,31 +48,24 @@ OwnerScope::~OwnerScope() {
   session_.settings.rollback_to(settings_);
 }
 
-bool has_unknown_author(const Object& object, std::string_view owner) {
-  const auto* view = object.as<Table>();
-  if (view == nullptr || view->definition == nullptr) return false;
-  return view->definition->is_marked_unknown_author ||
-         (!view->definition->has_standard_rows && owner == administrator_name);
-}
-
-void OwnerScope::doubt_author_of(const Table& view) {
+void OwnerScope::withhold_powers_from(const Table& view) {
   CHECK(confined_ == Confined::yes);
-  if (has_unknown_author(view, owner_) && session_.rights.authority().is_superuser) doubted_view_ = &view;
+  if (session_.rights.authority().is_superuser) restricted_view_ = &view;
 }
 
-const Table* SessionRights::doubted_view() const {
+const Table* SessionRights::restricted_view() const {
   for (const OwnerScope* scope = scope_; scope != nullptr; scope = scope->outer_) {
-    if (scope->doubted_view_ != nullptr) return scope->doubted_view_;
+    if (scope->restricted_view_ != nullptr) return scope->restricted_view_;
   }
   return nullptr;
 }
 
 const Authority& SessionRights::authority_to(std::string_view deed) {
-  const Table* view = doubted_view();
+  const Table* view = restricted_view();
   if (view == nullptr || !authority().is_superuser) return authority();
   SqlError error(sqlstate::insufficient_privilege,
                  fmt::format(R"(permission denied for materialized view "{}" to {})", view->name, deed));
-  error.hint = "Under 0.3.0, any writer could have made that view. If it is yours, create it again.";
+  error.hint = "No materialized view has a superuser's powers. Fill a table with that query instead.";
   throw error;
 }
 
@@ -160,7 +153,7 @@ SessionRights::RunsAs SessionRights::role_for(const StoredFunction& function, co
       fail_permission_denied(function);
     return RunsAs::confined_owner;
   }
-  if (doubted_view() != nullptr && function.id != ObjectId{} && authority().is_superuser &&
+  if (restricted_view() != nullptr && function.id != ObjectId{} && authority().is_superuser &&
       !shared_authority_of(owner_of(function))->authority.is_superuser)
     return RunsAs::confined_owner;  // OS4.
   // SR4. Any other caller would gain rights by it. One that creates roles can make itself the owner's member

@@ -8,9 +8,9 @@
 //        temporary objects.
 //   OS3. The caller gains nothing by it. Errors show only what the caller may read, and an object that the
 //        caller has put on the search path does not get the owner's rights.
-//   OS4. 0.3.0 gave a writer's materialized view to the administrator. So the query of any such view reads
-//        and writes rows as its owner, but gets no power over users, sessions, slots or definitions. A
-//        function that it reaches, and that is no superuser's, runs as its own owner.
+//   OS4. The query of a superuser's materialized view reads and writes rows as its owner, but gets no power
+//        over users, sessions, slots or definitions. A function that it reaches, and that is no superuser's,
+//        runs as its own owner. 0.3.0 gave a writer's view to the administrator, and no dump tells those apart.
 #pragma once
 
 #include <memory>
@@ -23,9 +23,6 @@
 #include "sql/settings/settings.h"
 
 namespace spillway::sql {
-
-// Whether it is a materialized view that OS4 speaks of.
-bool has_unknown_author(const Object& object, std::string_view owner);
 
 class OwnerScope {
  public:
@@ -44,7 +41,7 @@ class OwnerScope {
   ~OwnerScope();
 
   // OS4, for the scope in which that view is filled.
-  void doubt_author_of(const Table& view);
+  void withhold_powers_from(const Table& view);
 
  private:
   friend class SessionRights;
@@ -58,7 +55,7 @@ class OwnerScope {
   const Settings::Mark settings_;
   const Cursors::Mark hidden_cursors_;
   const Settings::ActingAs acting_;
-  const Table* doubted_view_ = nullptr;
+  const Table* restricted_view_ = nullptr;
 };
 
 }  // namespace spillway::sql

@@ -38,12 +38,6 @@ bool controls_transaction_or_session(std::string_view text) {
   return is_empty_or_begins_with(verbs, text);
 }
 
-bool takes_no_snapshot(std::string_view text) {
-  static constexpr auto verbs =
-      std::to_array<std::string_view>({"checkpoint", "fetch", "lock", "move", "notify", "show"});
-  return controls_transaction_or_session(text) || is_empty_or_begins_with(verbs, text);
-}
-
 // Whether a bound write may go by its plan although this object has been made, changed or dropped since.
 bool leaves_bound_writes_right(const Object& object, bool is_new) {
   switch (object.kind()) {
@@ -82,7 +76,7 @@ SessionState::SessionState(Database& database, Catalog& shared_catalog, const Sy
       settings(its_settings),
       workspace(shared_workspace),
       transaction(database, Confirmation::deferred),
-      catalog(shared_catalog, transaction),
+      catalog(shared_catalog, transaction, backend_id),
       block(transaction, catalog, settings, cursors, shared_workspace, rights, profiles),
       rights(catalog, transaction, block.sealed_changes(), settings),
       server_defaults_(shared_catalog.server_defaults()),
@@ -218,10 +212,6 @@ void SessionState::begin_statement(std::string_view text, Message message) {
   }
   if (begins_transaction) block.begin(statement_start_);
   catalog.forget_views();
-  if (finish_cascades != nullptr && !block.has_failed() && (begins_transaction || !takes_no_snapshot(text)))
-      [[unlikely]] {
-    finish_cascades(*this, begins_transaction);
-  }
   if (block.is_explicit() && client.awaits_answer()) transaction.answer_early();
 }
 

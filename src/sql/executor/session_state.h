@@ -140,10 +140,8 @@ class SessionState final : public FunctionHost {
   CatalogView catalog;
   Cursors cursors;
   bool is_in_loop_over_write = false;  // Of PL/pgSQL.
-  // Set once it has had a temporary object (ddl/temporary_tables.h).
-  void (*finish_cascades)(SessionState&, bool in_own_transaction) = nullptr;
-  ObjectId refreshed_view{};        // The materialized one that its statements may write for now.
-  uint64_t writing_statements = 0;  // How many have started.
+  ObjectId refreshed_view{};           // The materialized one that its statements may write for now.
+  uint64_t writing_statements = 0;     // How many have started.
   TransactionBlock block;
   mutable SessionRights rights;             // Asking it fills its caches.
   std::unique_ptr<StandbySession> standby;  // Null on the primary.

@@ -94,6 +94,34 @@ Value TableTriggers::fire(const BoundTrigger& bound, TriggerEvent event, std::sp
       {.function = bound.function, .arguments = rows, .caller = caller, .firing = &firing}, arena);
 }
 
+// While it is pending, DDL can change nothing else of the table, nor drop the trigger.
+void TableTriggers::fire_deferred(const BoundTrigger& bound, TriggerEvent event, std::array<Value, 2> rows,
+                                  SessionState& session, Arena& arena) const {
+  const Table* const table = session.catalog.schema()->find<Table>(table_.id);
+  // The trigger of a partition may be its table's.
+  if (table == nullptr || (table == &table_ && !table->is_partition())) {
+    fire(bound, event, rows, session, nullptr, arena);
+    return;
+  }
+  const std::shared_ptr<const Schema> schema = session.catalog.schema();  // The function may run DDL.
+  const Trigger* trigger = &bound.trigger;
+  for (const Table* holder : {table, schema->find<Table>(table->partition_of.table)}) {
+    if (holder == nullptr) continue;
+    const auto found = std::ranges::find(holder->triggers, bound.trigger.id, &Trigger::id);
+    if (found != holder->triggers.end()) trigger = &*found;
+  }
+  const TableTriggers present(*table, {});
+  for (Value& row : rows) {
+    if (row.is_null()) continue;
+    const Composite queued(row);
+    std::vector<Value> fields;
+    for (size_t i = 0; i < table->columns.size(); ++i)
+      fields.push_back(queued.field_as(i, table->columns[i].type));
+    row = present.pack(fields.data(), arena);
+  }
+  present.fire({*trigger, bound.function}, event, rows, session, nullptr, arena);
+}
+
 bool TableTriggers::applies(const BoundTrigger& bound, Execution& execution, TriggerEvent event,
                             const Value* old_row, const Value* new_row) const {
   if (!bound.trigger.is_for(event) || (event == TriggerEvent::update && !bound.watches_update)) return false;

@@ -4,6 +4,7 @@
 //   TT2. A row's index entries are all written before any function runs, since that may read or write them.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,9 @@ class TableTriggers {
   Value fire(const BoundTrigger& bound, TriggerEvent event, std::span<const Value> rows,
              SessionState& session, Execution* caller, Arena& arena,
              const TransitionRows& transition = {}) const;
+  // The same for a deferred trigger, which gets the names that it, its table and the columns have by now.
+  void fire_deferred(const BoundTrigger& bound, TriggerEvent event, std::array<Value, 2> rows,
+                     SessionState& session, Arena& arena) const;
 
  private:
   bool applies(const BoundTrigger& bound, Execution& execution, TriggerEvent event, const Value* old_row,

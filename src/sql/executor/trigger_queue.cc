@@ -11,6 +11,7 @@
 namespace spillway::sql {
 namespace {
 
+// A deferred one has no caller.
 void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execution* caller,
                 const TransitionRows& transition = {}) {
   const auto row = [](const std::string& bytes) {
@@ -19,8 +20,10 @@ void fire_event(const TriggerQueue::Event& queued, SessionState& session, Execut
   std::optional<OwnerScope> as_owner;
   if (queued.owner != nullptr) as_owner.emplace(session, caller, *queued.owner, OwnerScope::Confined::yes);
   Arena arena;
-  queued.source->fire(*queued.bound, queued.event, std::array{row(queued.new_row), row(queued.old_row)},
-                      session, caller, arena, transition);
+  const std::array rows{row(queued.new_row), row(queued.old_row)};
+  if (caller == nullptr)
+    return queued.source->fire_deferred(*queued.bound, queued.event, rows, session, arena);
+  queued.source->fire(*queued.bound, queued.event, rows, session, caller, arena, transition);
 }
 
 }  // namespace

@@ -213,9 +213,7 @@ std::string_view query_of_view(std::string_view statement) {
        token.kind != TokenKind::end && !(token.is("with") && has_only_data_clause_left(lexer));
        token = lexer.next())
     last = token;
-  const bool is_marked =
-      std::string_view(statement.begin(), first.text.begin()).ends_with(unknown_author_mark);
-  return {first.text.begin() - (is_marked ? unknown_author_mark.size() : 0), last.text.end()};
+  return {first.text.begin(), last.text.end()};
 }
 
 }  // namespace

@@ -14,10 +14,6 @@
 
 namespace spillway::sql {
 
-// The one comment before a view's query that counts as a part of it. It carries OS4 of owner_scope.h through
-// a dump, which PostgreSQL can still restore.
-inline constexpr std::string_view unknown_author_mark = "/* author unknown to Spillway */ ";
-
 inline constexpr int max_tree_depth = 150;
 inline constexpr int max_set_operations = 1000;
 

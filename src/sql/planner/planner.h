@@ -89,6 +89,10 @@ class Planner final : public EnumCatalog, public RowTypes {
   const Expression* constrain_elements(const Expression* array, uint32_t domain);
   const Expression* domain_check(Type type, uint32_t domain) override;
   Type parent_row_type(Type type) const override;
+  void note_built_row(const Expression& source, Type type) override;
+  // The named row types whose fields a text counts on (ddl/relation_rows.h), by the view that has the text.
+  using FixedRows = std::set<std::pair<const StoredView*, ObjectId>>;
+  const FixedRows& fixed_rows() const { return fixed_rows_; }
   void note_short_row(uint32_t offset, size_t missing) override;
   void note_longer_literal(uint32_t offset, std::string_view text) override;
   // See StoredView::has_standard_rows.
@@ -189,6 +193,7 @@ class Planner final : public EnumCatalog, public RowTypes {
   ParameterTypes& parameters_;
   Binder binder_;
   ViewContext view_context_;
+  FixedRows fixed_rows_;
   Variables* variables_ = nullptr;
   const TriggerFiring* firing_ = nullptr;
   ObjectId refreshed_view_{};

@@ -61,6 +61,8 @@ Type Planner::parent_row_type(Type type) const {
 }
 
 void Planner::note_selection(const ast::FieldSelect& selection, Type type, size_t position) {
+  if (view_context_.outer == nullptr && type.has_named_rows())
+    fixed_rows_.emplace(nullptr, DeclaredType{type}.definition());
   if (view_context_.uses == nullptr || !type.has_named_rows()) return;
   view_context_.uses->selected_fields.emplace(DeclaredType{type}.definition(), position);
   if (selection.anchor == 0) return;
@@ -68,6 +70,12 @@ void Planner::note_selection(const ast::FieldSelect& selection, Type type, size_
   if (present == selection.field) return;
   view_context_.uses->renamed_fields[{selection.anchor - 1, selection.ordinal}] = present;
   ++view_context_.uses->changed_names;
+}
+
+void Planner::note_built_row(const Expression& source, Type type) {
+  // In a view of 0.3.0 a whole row is anonymous too. Unlike a ROW, it has no position in the text.
+  if (!has_standard_rows() && source.type.id == TypeId::record && source.index == 0) return;
+  fixed_rows_.emplace(view_context_.view, DeclaredType{type}.definition());
 }
 
 void Planner::note_short_row(uint32_t offset, size_t missing) {

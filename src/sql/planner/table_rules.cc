@@ -34,6 +34,16 @@ class CheckClause : public Clause {
     return column(name.table, name.column);
   }
   std::span<const Routine> system_routines(const ast::ObjectName& /*name*/) override { return {}; }
+
+  // The expression runs with the rights of whoever writes a row, and its author may have had fewer.
+  const Expression* function(std::string_view name, Expressions arguments) override {
+    const std::optional<Routine> plain =
+        name == "set_config"
+            ? choose_routine(ExpressionKind::function, name, routines_named(plain_set_config_name), arguments)
+            : std::nullopt;
+    return plain ? make_call(ExpressionKind::function, *plain, arguments, planner_.binder())
+                 : Clause::function(name, arguments);
+  }
 };
 
 class DefaultClause final : public CheckClause {
@@ -60,7 +70,6 @@ Value require_for_domain(const Expression& node, EvaluationContext& context) {
 
 const UserType& domain_with_id(ObjectId id, const Planner& planner) {
   const auto* domain = planner.schema().find<UserType>(id);
-  // TE1 in catalog/temporaries.h.
   if (domain == nullptr) fail(sqlstate::undefined_object, "the domain of a column does not exist");
   return *domain;
 }

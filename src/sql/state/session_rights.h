@@ -144,7 +144,7 @@ class SessionRights final : private ObjectObserver {
   bool any_caller(absl::FunctionRef<bool(const Authority&)> test);
   bool may_be_planted(const Object& object);
   void refuse_planted_expressions(const Plan& plan);
-  const Table* doubted_view() const;  // OS4. Null unless one is being filled.
+  const Table* restricted_view() const;  // OS4. Null unless one is being filled.
 
   std::string_view login_role() const;
   std::string_view current_role() const;

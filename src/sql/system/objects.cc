@@ -1,6 +1,5 @@
 #include "sql/system/objects.h"
 
-#include "sql/executor/owner_scope.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/strict.h"
 #include "sql/parser/parser.h"
@@ -62,11 +61,8 @@ Value view_definition(Call call, int64_t oid) {
     return Value::of_bytes(call.arena().copy(fmt::format(" {};", query)));
   };
   const Object* holder = session.find_holder(static_cast<ObjectId>(oid));
-  if (holder != nullptr && view_in(*holder) != nullptr) {
-    const Text mark =
-        has_unknown_author(*holder, session.rights.owner_of(*holder)) ? unknown_author_mark : "";
-    return as_statement(fmt::format("{}{}", mark, current_text_of(*view_in(*holder), session)));
-  }
+  if (holder != nullptr && view_in(*holder) != nullptr)
+    return as_statement(current_text_of(*view_in(*holder), session));
   const auto found = std::ranges::find(all_relations(), oid, &SystemRelation::oid);
   return found != all_relations().end() && found->is_view() ? as_statement(found->view_text) : Value::null();
 }

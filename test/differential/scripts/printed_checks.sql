@@ -11,8 +11,6 @@ CREATE TABLE t (a int,b int,c int,s text,n numeric,o bool,j jsonb,l int[],ts tim
 ALTER TABLE t ADD CONSTRAINT k4 CHECK (ROW(a) IS DISTINCT FROM ROW(b)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k4'
 ALTER TABLE t ADD CONSTRAINT k5 CHECK ((a,b,c,s) IS NOT DISTINCT FROM (1,2,3,'x')); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k5'
 ALTER TABLE t ADD CONSTRAINT k7 CHECK ((a,b) IS DISTINCT FROM NULL); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k7'
-ALTER TABLE t ADD CONSTRAINT k10 CHECK (t IS NOT NULL); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k10'
-ALTER TABLE t ADD CONSTRAINT k11 CHECK ((t).a > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k11'
 ALTER TABLE t ADD CONSTRAINT k15 CHECK ((ROW(a,b)).f1 > f(a)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k15'
 ALTER TABLE t ADD CONSTRAINT k56 CHECK (f(dm) > 0 AND g(dm) > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k56'
 ALTER TABLE t ADD CONSTRAINT k57 CHECK (g(a) > 0 AND g('1'::d) > 0); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k57'
@@ -26,6 +24,8 @@ ALTER TABLE t ADD CONSTRAINT k86 CHECK (num_nulls(a) + n > '1'); SELECT pg_get_c
 ALTER TABLE t ADD CONSTRAINT k87 CHECK (make_interval(1, 2, secs => a) > '1 day'); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k87'
 ALTER TABLE t ADD CONSTRAINT k110 CHECK (NULLIF(ROW(a,b), ROW(1,2)) IS NULL); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k110'
 ALTER TABLE t ADD CONSTRAINT k114 CHECK (g(NULL) > vs(dm,1)); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k114'
+ALTER TABLE t ADD CONSTRAINT k120 CHECK (ROW(a, NULL)::p <> ROW('5', b)::p); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k120'
+ALTER TABLE t ADD CONSTRAINT k121 CHECK ((ROW(n, b)::p).x > 0 AND ROW(a, b)::p IS DISTINCT FROM '(1,)'::p); SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname='k121'
 CREATE TABLE loan (days int CHECK (make_interval(days => days) < '1 year'), grace interval DEFAULT make_interval(mins => 5))
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
 ALTER TABLE loan ALTER days TYPE smallint
@@ -41,3 +41,8 @@ INSERT INTO shift VALUES ('1970-01-02 12:00')
 INSERT INTO shift VALUES ('1970-01-01 01:00'), ('1970-01-01 02:00')
 CREATE TABLE offer (p numeric DEFAULT NULL, q numeric(9, 2) DEFAULT NULL); ALTER TABLE offer ALTER p TYPE price, ALTER q TYPE price
 INSERT INTO offer DEFAULT VALUES RETURNING *
+-- DEFAULT NULL is kept, through any later types, only by a column that had a domain or a modifier when it was set.
+CREATE DOMAIN word AS text DEFAULT 'w'; CREATE TABLE label (a word DEFAULT NULL, b varchar(3) DEFAULT NULL, c text DEFAULT NULL::text, d text, e word)
+ALTER TABLE label ALTER d SET DEFAULT NULL, ALTER e SET DEFAULT NULL; ALTER TABLE label ALTER a TYPE text, ALTER b TYPE varchar, ALTER e TYPE varchar
+ALTER TABLE label ALTER a TYPE word, ALTER b TYPE word, ALTER c TYPE word, ALTER d TYPE word, ALTER e TYPE word
+INSERT INTO label DEFAULT VALUES RETURNING *

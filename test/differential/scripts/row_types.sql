@@ -73,8 +73,8 @@ DO 'DECLARE r record; BEGIN SELECT v INTO r FROM t JOIN (SELECT 1::numeric(6, 2)
 SELECT CASE WHEN v < 0 THEN ROW(-1, 'a')::t END FROM t
 CREATE TABLE counted (n positive); CREATE TABLE w (x int, y amount, n positive); INSERT INTO w VALUES (1, 2, 3)
 CREATE FUNCTION first_of(counted) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1.n'
-CREATE INDEX ON w (third(y), third(n), first_of(ROW(x)::counted), ((ROW(x, 'a')::t).v))
-ALTER TABLE w ADD g numeric GENERATED ALWAYS AS (third(y) + (ROW(x, 'a')::t).v) STORED
+CREATE INDEX ON w (third(y))
+ALTER TABLE w ADD g numeric GENERATED ALWAYS AS (third(y)) STORED
 INSERT INTO w VALUES (2, 5, 6)
 INSERT INTO w VALUES (3, 0.01, 6)
 SELECT x, g FROM w WHERE third(y) = 1.67
@@ -103,7 +103,7 @@ CREATE FUNCTION cards() RETURNS SETOF card LANGUAGE sql AS 'TABLE card'
 CREATE FUNCTION to_json(card) RETURNS json LANGUAGE sql AS $$SELECT '{}'::json$$
 CREATE VIEW overloaded AS SELECT to_json(a)::text a, to_json(b.*)::text b, to_json(c)::text c FROM cards() a, card b(x), (SELECT c FROM card c) s
 CREATE VIEW whole AS SELECT to_jsonb(a) a, to_jsonb(b) b, to_jsonb(c) c, (c).n, a.x, (a).m, to_jsonb(o) o FROM cards() a(x), card b(x), (SELECT c FROM card c) s, cards() WITH ORDINALITY o
-CREATE VIEW made AS SELECT to_jsonb(ROW(1, 2)::card) a, to_jsonb('(3,4)'::card) b, (cards()).*, to_jsonb(cards()) c
+CREATE VIEW made AS SELECT (cards()).*, to_jsonb(cards()) c
 SELECT * FROM overloaded, whole, made
 ALTER TABLE card ADD k int; UPDATE card SET k = 3; ALTER TABLE card RENAME n TO x; ALTER TABLE card RENAME m TO n
 TABLE overloaded

@@ -31,6 +31,13 @@ Value value_of_same_rank(Value value, Value ascending) {
   return value;
 }
 
+// For a value that is about to become a row, or an array of rows. NULL and '{}' list none.
+bool lists_fields(const Expression& value) {
+  if (value.type.id == TypeId::record) return !value.type.has_named_rows();
+  return value.type.is(TypeId::unknown) && value.kind == ExpressionKind::constant &&
+         !value.constant.is_null() && value.constant.bytes().find('(') != std::string_view::npos;
+}
+
 }  // namespace
 
 NamedType Scope::type(const ast::TypeName& written) { return {resolve_type(written)}; }
@@ -139,6 +146,12 @@ const Expression* Binder::coerce(const Expression* expression, Type type, Coerci
     const Expression* row = as_parent_row(expression);
     return row->type == type ? row : nullptr;
   }
+  if (type.has_named_rows() && row_types_ != nullptr && lists_fields(*expression))
+    row_types_->note_built_row(*expression, type);
+  return convert(expression, type, coercion);
+}
+
+const Expression* Binder::convert(const Expression* expression, Type type, Coercion coercion) {
   if (type.has_named_rows() && is_row_constructor(*expression))
     return coerce_row(*expression, type, coercion);
   looks_up_objects_ |= is_object_reference(type.element());

@@ -122,6 +122,8 @@ class RowTypes {
   virtual const Expression* domain_check(Type type, uint32_t domain) = 0;
   // That of its table for the row of a partition. Any other type stays as it is.
   virtual Type parent_row_type(Type type) const = 0;
+  // Before `source`, a literal or an anonymous row, gives that type's fields by their positions.
+  virtual void note_built_row(const Expression& source, Type type) = 0;
   // For a ROW or a literal at that offset, which lacks fields that its type has gained.
   virtual void note_short_row(uint32_t offset, size_t missing) = 0;
   virtual void note_longer_literal(uint32_t offset, std::string_view text) = 0;
@@ -208,6 +210,8 @@ class Binder {
   const Expression* as_parent_row(const Expression* value);
 
  private:
+  // There is such a cast.
+  const Expression* convert(const Expression* expression, Type type, Coercion coercion);
   const Expression* coerce_unknown(const Expression& expression, Type type);
   const Expression* with_present_labels(const Expression* value);
   // row_casts.cc

@@ -74,6 +74,9 @@ bool is_extension_function(std::string_view name);
 
 Routines builtin_routines();  // All of the above.
 std::span<const Routine> routines_named(std::string_view name);
+// What set_config() means in a stored expression. It fails with 42501 for a parameter that bears_on_rights().
+// The catalog of 0.4.0 has this name in the definitions that it took over from 0.3.0.
+inline constexpr std::string_view plain_set_config_name = "spillway_set_plain_config";
 
 // Whether PostgreSQL 15 has a function of this name that is meant to be called from SQL.
 bool is_postgres_function(std::string_view name);

@@ -48,7 +48,7 @@ const Expression* Binder::coerce_row(const Expression& row, Type type, Coercion 
 const Expression* Binder::as_parent_row(const Expression* value) {
   const Type parent = row_types_ == nullptr ? value->type : row_types_->parent_row_type(value->type);
   if (parent == value->type) return value;
-  return coerce(coerce(value, TypeId::record, Coercion::implicit), parent, Coercion::implicit);
+  return convert(coerce(value, TypeId::record, Coercion::implicit), parent, Coercion::implicit);
 }
 
 const Expression* Binder::check_fields(const Expression* rows, NullFields nulls) {

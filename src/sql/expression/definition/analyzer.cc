@@ -56,6 +56,8 @@ bool names_whole_row(const ast::ColumnRef& reference, const DefinitionContext& c
   return context.keeps_qualifiers ? reference.table.empty() : reference.column == context.name_of_row;
 }
 
+bool is_whole_row(const Term& term) { return term.kind == word && term.type == record; }
+
 // With the names that they have in the call, and with VARIADIC.
 Terms with_labels(const ast::FunctionCall& written, Terms arguments) {
   const size_t positional = arguments.size() - written.argument_names.size();
@@ -454,7 +456,7 @@ TermPointer Analyzer::stored_call(const ast::FunctionCall& written, const Defini
 // An argument of just the parameter's type and domain fits no later overload better.
 TermPointer Analyzer::passed_as(TermPointer argument, const DefinitionContext::Declared& parameter) {
   const auto& [type, domain] = parameter;
-  if (argument->kind == word && argument->type == record) return argument;  // The whole row.
+  if (is_whole_row(*argument)) return argument;
   argument = converted(std::move(argument), type);
   if (argument->domain == domain) return argument;
   return make({.kind = domain_cast,
@@ -538,15 +540,26 @@ Term Analyzer::unified(TermKind kind, std::string name, Terms arguments) {
           .domain = std::move(domain)};
 }
 
+TermPointer Analyzer::row_of_type(Term row, Type type) {
+  const std::vector<CompositeField> fields = context_.time.enums->row_fields(type);
+  // Its type may have got more fields. See Binder::coerce_row().
+  row.arguments.resize(std::max(row.arguments.size(), fields.size()), make({null, unknown}));
+  // A star, which only 0.3.0 has stored, may stand for several.
+  for (size_t i = 0; i < fields.size() && !is_whole_row(*row.arguments[i]); ++i)
+    row.arguments[i] = converted(row.arguments[i], fields[i].type);
+  row.type = type;
+  row.type_name = context_.name_of_type(type);
+  return make(std::move(row));
+}
+
 TermPointer Analyzer::converted(TermPointer term, Type type, bool is_implicit) {
-  if (term->kind == call && term->text == "ROW" && type.has_named_rows() && context_.time.enums != nullptr) {
-    Term row = *term;  // Its type may have got more fields. See Binder::coerce_row().
-    row.arguments.resize(std::max(row.arguments.size(), context_.time.enums->row_fields(type).size()),
-                         make({word, unknown, "NULL"}));
-    term = make(std::move(row));
-  }
   type = type.unmodified();
-  if (term->type.unmodified() == type) return term;
+  // Any row is a record, to which no cast can be written.
+  if (term->type.unmodified() == type ||
+      (type.id == record && term->type.id == record && !type.has_named_rows()))
+    return term;
+  if (term->kind == call && term->text == "ROW" && type.has_named_rows() && context_.time.enums != nullptr)
+    return row_of_type(*term, type);
   if (term->kind == collation) {
     return make({collation, type, term->text, {converted(term->arguments[0], type, is_implicit)}});
   }

@@ -92,6 +92,7 @@ class Analyzer {
   TermPointer quantify(std::string_view symbol, bool is_any, TermPointer left, TermPointer array);
   // Brings them to a common type.
   Term unified(TermKind kind, std::string text, Terms arguments);
+  TermPointer row_of_type(Term row, Type type);
   // The first leaves the type's modifier alone, and the second enforces it.
   TermPointer converted(TermPointer term, Type type, bool is_implicit = true);
   TermPointer coerced(TermPointer term, Type type, bool is_implicit);

@@ -82,7 +82,8 @@ class Printer {
         out_ += term.text;
         return;
       case call:
-        return print_list(term.text + "(", term.arguments, ")");
+        return print_list(term.text + "(", term.arguments,
+                          term.type_name.empty() ? ")" : ")::" + term.type_name);
       case labelled:
         return print_list(term.text, term.arguments, "");
       case sql_call:
@@ -185,7 +186,7 @@ class Printer {
   bool print_bare_literal(const Term& term) {
     if (term.kind == null) {
       out_ += "NULL";
-      return false;
+      return term.type.is(TypeId::unknown);  // PostgreSQL adds ::unknown, which we could not read back.
     }
     if (term.type.is(TypeId::boolean)) {
       out_ += term.text == "t" ? "true" : "false";

@@ -52,8 +52,9 @@ struct Term {
   bool is_implicit = false;  // Of a cast.
   // Of the AND or OR that stands for an IN list: it prints as ((a OR b) OR c), but a long list adds no depth.
   bool nests_to_the_left = false;
-  std::string type_name = {};  // Of a literal or a list of an enum, which the printer cannot look up.
-  std::string domain = {};     // Its name, if the value has one.
+  std::string type_name =
+      {};  // Of a literal, a list or a ROW of a user's type, which the printer cannot look up.
+  std::string domain = {};  // Its name, if the value has one.
 };
 
 }  // namespace spillway::sql

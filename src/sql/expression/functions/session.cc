@@ -1,5 +1,4 @@
 // Functions that ask the session: the time, randomness, settings, and what drivers want to know.
-#include "sql/catalog/old_expressions.h"
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/settings/parameters.h"
@@ -42,14 +41,8 @@ Value set_config(const Expression& node, EvaluationContext& context) {
   const Value local = node.argument(2).evaluate(context);
   if (name.is_null()) fail(sqlstate::invalid_parameter_value, "set_config needs the name of a parameter");
   if (is_plain && bears_on_rights(name.bytes())) {
-    SqlError error(
-        sqlstate::insufficient_privilege,
-        fmt::format(R"(permission denied to set parameter "{}" in a definition of an earlier version)",
-                    name.bytes()));
-    error.hint =
-        "Any writer could have made that check, default or trigger. If it is yours, define it again with "
-        "set_config.";
-    throw error;
+    fail(sqlstate::insufficient_privilege,
+         R"(permission denied to set parameter "{}" in a stored expression)", name.bytes());
   }
   const std::string shown = context.host->set_setting(
       name.bytes(), value.is_null() ? std::nullopt : std::optional(value.bytes()), local.is_true());
