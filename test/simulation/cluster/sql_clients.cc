@@ -146,7 +146,8 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
                                     std::string_view fair_error, Bytes messages) {
   if (!session.connection) RETURN_IF_ERROR(connect(session));
   const bool must_be_served = bank_.must_keep_serving() && session.was_answered && !session.is_on_standby;
-  session.connection->send(messages.empty() ? pgwire::query_message(statements) : std::string(messages));
+  if (!std::exchange(session.sent_at, std::nullopt))
+    session.connection->send(messages.empty() ? pgwire::query_message(statements) : std::string(messages));
   std::string replies = await_replies(session, statements);
   spdlog::debug("{:.200}: {:.200}", statements, replies);
   const bool is_connected = has(replies, "Z(");
@@ -169,7 +170,7 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
 
 Result<SqlClients::Balances> SqlClients::read(Session& session, TransactionNumber reader,
                                               const std::string& query, size_t count, Replica* replica) {
-  const Moment asked_at = replica != nullptr ? replica->asked_at : model_.now();
+  const Moment asked_at = replica != nullptr ? replica->asked_at : session.sent_at.value_or(model_.now());
   ASSIGN_OR_RETURN(const std::string replies, run(session, query, /*only_reads=*/reader == nobody));
   Balances balances;
   std::vector<RowRead> reads;
@@ -203,6 +204,21 @@ Status SqlClients::commit(Session& session, TransactionNumber number, const std:
   if (status.ok()) model_.acknowledge(number);
   if (status.is(Code::unavailable)) model_.refuse(number);
   return status;
+}
+
+Status SqlClients::commit_and_look_up(Session& session, TransactionNumber number,
+                                      const std::string& statements, Bytes messages, uint64_t id) {
+  const std::string query = fmt::format("{} WHERE id = {}", select_wallets, id);
+  const std::string first =
+      messages.empty() ? pgwire::query_message(statements + "; COMMIT") : std::string(messages);
+  const Moment sent_at = model_.now();
+  if (Status committed = commit(session, number, statements, first + pgwire::query_message(query));
+      !committed.ok()) {
+    session.connection.reset();
+    return committed;
+  }
+  session.sent_at = sent_at;
+  return read(session, nobody, query, 1).status();
 }
 
 Status SqlClients::create_table(Session& session) {
@@ -240,7 +256,10 @@ Status SqlClients::transfer(Session& session) {
   }
   if (number % 5 == 0) updates.back() += catch_all;
   pipeline += call("commit", {}) + pgwire::frame('S');
-  return commit(session, number, fmt::to_string(fmt::join(updates, "; ")), number % 2 == 0 ? pipeline : "");
+  if (number % 2 != 0) pipeline.clear();
+  const std::string text = fmt::to_string(fmt::join(updates, "; "));
+  return number % 7 < 3 ? commit_and_look_up(session, number, text, pipeline, payer)
+                        : commit(session, number, text, pipeline);
 }
 
 Status SqlClients::alter_and_rewrite(Session& session) {

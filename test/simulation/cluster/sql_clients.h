@@ -40,6 +40,7 @@ class SqlClients {
     bool was_answered = false;  // Since the outage began. An older connection may have been broken before.
     bool is_on_standby = false;
     bool replicates = false;
+    std::optional<Moment> sent_at = {};  // Of its next request, if that is in flight already.
   };
   using Balances = std::map<uint32_t, int64_t>;
   // What the feed's consumer has made of a slot.
@@ -60,6 +61,9 @@ class SqlClients {
   // reads. With a replica, it is that one's first copy.
   Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count,
                         Replica* replica = nullptr);
+  // The query for one wallet goes out together with the commit (N9).
+  Status commit_and_look_up(Session& session, TransactionNumber number, const std::string& statements,
+                            Bytes messages, uint64_t id);
   Status commit(Session& session, TransactionNumber number, const std::string& statements,
                 Bytes messages = {});
 
