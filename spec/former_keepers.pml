@@ -7,6 +7,10 @@
  * remembers may be any that there ever was, unless IS_REMEMBERED. The model asserts that if the answers are a
  * proof, and that membership does not forbid the election, one of the keepers holds every commit.
  *
+ * If nobody who knows better is heard, former keepers do elect a writer. The model asserts that this writer stops
+ * as soon as it hears a keeper that has every commit, or as a rule a sound etcd, and that no such late evidence,
+ * however old or new, stops a writer that has every commit.
+ *
  * log.pml and replacement.pml check the steps of an election against each other, so here it is one step.
  * The log is a count of entries, each of which is a commit, and may also be a new membership.
  */
@@ -58,6 +62,17 @@
 #ifndef IS_RECORDED_FIRST
 #define IS_RECORDED_FIRST (STAGE % 2 == 1)
 #endif
+/* RL6. The latest retirement is known to be committed only once the next step has been taken. */
+#ifndef SURELY_RETIRED
+#define SURELY_RETIRED(stage) ((stage) >= 3 -> ONLY(2) : 0)
+#endif
+#define RETIRES_A_VOTER(entry) (SURELY_RETIRED(stage_at[entry]) & VOTERS(stage_at[view]) & ~(ids ^ ids_at[entry]))
+#ifndef LACKS_POINT
+#define LACKS_POINT(point) ((point) > view)
+#endif
+#ifndef STOPS
+#define STOPS(entry, point) (RETIRES_A_VOTER(entry) || LACKS_POINT(point))
+#endif
 
 byte end = 1, committed = 1;
 byte stage_at[LENGTH + 1];
@@ -69,6 +84,8 @@ byte admitted = 7;
 byte incomplete = 24;
 byte faulty;              /* These lack what they once confirmed. */
 byte oldest_record = 1;   /* A sound etcd has this membership, or a later one. */
+
+byte oldest_point = 1;    /* With it, this durable position or a later one. */
 
 hidden byte heard, view, record, each, holders;
 
@@ -143,10 +160,21 @@ inline hold_every_election() {
        assert(!QUORUM(stage_at[view], heard & admitted));
        for (record : (IS_REMEMBERED -> oldest_record : 1) .. end) {
          assert(!(EVERYONE(stage_at[view]) && (OWN_IDS || PERMITTED) && !FORBIDDEN))
-       }
+       };
+       if
+       :: EVERYONE(stage_at[view]) && OWN_IDS ->
+          /* The next joint step proves nothing, since it may never have been sent. The newcomer knows. */
+          for (record : oldest_record .. end) {
+            assert(STOPS(record, oldest_point) || oldest_record == view + 1 && stage_at[oldest_record] % 2 == 1)
+          };
+          /* A keeper is heard only if it has other keepers, and may not know that its last entry is durable. */
+          for (record : committed .. end) { assert(stage_at[record] != stage_at[view] && STOPS(record, committed - 1)) }
+       :: else
+       fi
     :: view >= committed ->
        /* Nor are keepers that hold every commit ever taken for former ones. */
-       for (record : view .. end) { assert(!HAS_MOVED) }
+       for (record : view .. end) { assert(!HAS_MOVED) };
+       for (record : 1 .. end) { assert(!STOPS(record, committed)) }
     :: else
     fi
   };
@@ -163,6 +191,7 @@ init {
        end < LENGTH && committed == end && STAGE < LAST_STAGE && NEWCOMER_IS_FIT &&
        QUORUM(STAGE + 1, ~faulty) ->
        append(STAGE + 1, ids_at[end]);
+       oldest_point = (IS_RECORDED_FIRST -> committed : oldest_point);
        oldest_record = (IS_RECORDED_FIRST -> end : oldest_record)
      }
   :: d_step { hold_every_election() }
