@@ -38,4 +38,4 @@ Every process that runs has the same bytes on its disk in both runs, and gets th
 So a protocol does the same in both. H1 and H3 demand a primary in the first run, and D1 forbids one in the second.
 Only a counter that cannot be rolled back, or a person at every power cut, would separate them.
 
-It is the known issue "whole copy of former keepers". SPIN finds it in `spec/former_keepers.pml` when several disks are old and no record forbids. Wiping the disk of a keeper that was replaced, and its copies, rules it out.
+It is one of the README's limits, and [such a primary stops once somebody who knows better is back](late-evidence.md). SPIN finds it in `spec/former_keepers.pml` when several disks are old and no record forbids. Wiping the disk of a keeper that was replaced, and its copies, rules it out.

@@ -63,7 +63,7 @@ constexpr Grant grant_of(Right right) {
     case Right::offer_tunnel:
       return {"offer a way to other storage nodes", {database}};
     case Right::ask_status:
-      return {"ask a node how it is", {database, administrator, backup}};
+      return {"ask a node how it is", {database, storage, memory, administrator, backup}};
   }
   UNREACHABLE();
 }

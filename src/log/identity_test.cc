@@ -178,6 +178,69 @@ TEST_F(Identity, NorDoesItCountOneThatHasTheOperatorsWord) {
   });
 }
 
+// Keepers 0, 1 and 2 become 0, 3 and 4. Then the first three run on old copies, and all others are silent.
+class LateEvidence : public Identity {
+ protected:
+  static SimulatedPrimary& elect_former_keepers(SimulatedKeepers& keepers, bool has_word) {
+    SimulatedPrimary& first = keepers.elect();
+    pass(1s);
+    const std::array copies{keepers.back_up(0), keepers.back_up(1), keepers.back_up(2)};
+    for (const size_t leaving : {2, 1}) CHECK_OK(replace(keepers, first, leaving, start_newcomer(keepers)));
+    CHECK_OK(first.commit("paid"));
+    pass(1s);
+    first.crash();
+    keepers.record().is_down = true;
+    for (const size_t node : {3, 4}) keepers.crash(node);
+    for (const size_t node : {0, 1, 2}) {
+      keepers.node(node).trust_disk = has_word;
+      restart_on(keepers, node, copies[node]);
+    }
+    pass(1s);
+    return keepers.elect();
+  }
+};
+
+// MR4.
+TEST_F(LateEvidence, StopsTheWriterOfFormerKeepersWhateverItsEpoch) {
+  run([&](SimulatedKeepers& keepers) {
+    elect_former_keepers(keepers, /*has_word=*/false).crash();
+    SimulatedPrimary& second = keepers.elect();
+    const Membership present = keepers.record().entry.membership;
+    ASSERT_GT(second.writer().epoch(), present.epoch);
+    keepers.record().is_down = false;
+    pass(2s);
+    EXPECT_CODE(second.commit("lost"), Code::fenced);
+    EXPECT_EQ(keepers.record().entry.membership, present);
+  });
+}
+
+// LI6.
+TEST_F(LateEvidence, DoesNotStopOneThatHasTheWordForEveryDisk) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = elect_former_keepers(keepers, /*has_word=*/true);
+    keepers.record().is_down = false;
+    pass(2s);
+    EXPECT_OK(primary.commit("next"));
+    EXPECT_EQ(keepers.record().entry.membership, primary.writer().membership());
+    EXPECT_FALSE(primary.writer().lineage().has_gone_back_since({}))
+        << "nobody knew that, so no slot is lost";
+  });
+}
+
+TEST_F(LateEvidence, ComesFromAPresentKeeperToo) {
+  run([&](SimulatedKeepers& keepers) {
+    Writer& writer = elect_former_keepers(keepers, /*has_word=*/false).writer();
+    keepers.start(4);
+    pass(1s);
+    const std::vector<Recollection> known = recall_from_keepers(
+        environment(), keepers.cluster, {keepers.node(0).address, keepers.node(4).address},
+        writer.membership(), io::after(1s));
+    ASSERT_EQ(known.size(), 1U);
+    EXPECT_THAT(known[0].find_fork(writer.membership(), writer.lineage()),
+                testing::HasSubstr("has moved to"));
+  });
+}
+
 TEST_F(Identity, ANewcomerGetsItsVoteOnlyOnceThatIsRecordedAndCommitsDoNotWait) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& primary = keepers.elect();

@@ -17,7 +17,7 @@ class Pollster {
       : environment_(environment),
         cluster_(cluster),
         deadline_(deadline),
-        check_(std::move(known), cluster, environment.credentials().keyring),
+        check_(std::move(known), cluster, environment.credentials().keyring, seeds),
         tasks_(environment) {
     for (const io::Address& node : seeds) ask(node);
   }
@@ -69,7 +69,7 @@ class Pollster {
     const bool is_vouched_for = membership_.majority([&](const io::Address& node) {
       return vouched_epochs_.contains(node) && vouched_epochs_.at(node) == membership_.epoch;
     });
-    return {tenancy, membership_, is_vouched_for, promised_};
+    return {tenancy, membership_, is_vouched_for, promised_, lineage_};
   }
 
   // Two keepers that were replaced may run again, answer first, and make a majority of what they remember.
@@ -93,8 +93,13 @@ class Pollster {
       if (ballot.ok() && ballot->vouches) vouched_epochs_[node] = ballot->report.adopted;
       if (ballot.ok()) promised_ = std::max(promised_, ballot->report.promised);
       if (ballot.ok()) learn_membership(node, ballot->membership);
+      if (ballot.ok()) note_lineage(*ballot);
       answered_.notify();
     });
+  }
+
+  void note_lineage(const Ballot& ballot) {
+    if (ballot.vouches && ballot.report.adopted == membership_.epoch) lineage_ = ballot.lineage;
   }
 
   void learn_membership(const io::Address& node, const Membership& shown) {
@@ -140,10 +145,11 @@ class Pollster {
   io::Environment& environment_;
   const ClusterId cluster_;
   const io::Deadline deadline_;
-  const MembershipCheck check_;
+  MembershipCheck check_;
   Status disbelief_;
   Membership membership_;
   Epoch promised_{};
+  Lineage lineage_;
   std::map<io::Address, Answer> answers_;
   std::map<io::Address, Standing> standings_;  // Of those that could store a promise.
   std::map<io::Address, Epoch> vouched_epochs_;
@@ -166,6 +172,30 @@ Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           std::optional<io::Deadline> tie_break_by) {
   return Pollster(environment, cluster, nodes, deadline, std::move(known))
       .outcome(tie_break_by.value_or(deadline));
+}
+
+// A keeper can make up a position, so one that has the same keepers as we do is not heard. If it is honest,
+// it is left over from another history, and the others outvote it (AC5).
+std::vector<Recollection> recall_from_keepers(io::Environment& environment, ClusterId cluster,
+                                              const std::vector<io::Address>& nodes,
+                                              const Membership& members, io::Deadline deadline) {
+  const MembershipCheck check({}, cluster, environment.credentials().keyring);
+  std::vector<Recollection> all;
+  io::TaskGroup questions(environment);
+  for (const io::Address& node : nodes) {
+    questions.spawn([&] {
+      const Result<Ballot> ballot = survey(environment, cluster, node, deadline);
+      if (!ballot.ok()) return;
+      const Membership& shown = ballot->membership;
+      const bool has_our_keepers = shown.voters == members.voters && shown.incoming == members.incoming &&
+                                   shown.retired == members.retired;
+      if (has_our_keepers || !check.is_proven(shown)) return;
+      all.push_back(
+          {.keepers = shown, .durable = ballot->durable_point(), .overrides = ballot->lineage.overrides()});
+    });
+  }
+  questions.join();
+  return all;
 }
 
 Status check_could_win(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,

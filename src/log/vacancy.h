@@ -27,6 +27,7 @@ struct Poll {
   // A majority vouch for the log of that membership's writer. Old copies that merely hear somebody do not.
   bool is_vouched_for = false;
   Epoch promised{};  // The highest among the answers.
+  Lineage lineage;   // Of that writer, if it is vouched for.
 };
 
 // It changes nothing, and safety never depends on it: it only tells a standby when taking over would
@@ -36,6 +37,12 @@ struct Poll {
 Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           const std::vector<io::Address>& nodes, io::Deadline deadline,
                           KnownKeepers known = {}, std::optional<io::Deadline> tie_break_by = std::nullopt);
+
+// RL6. What these keepers know beyond `members`, as far as a writer has signed it. Those that are silent are
+// left out.
+std::vector<Recollection> recall_from_keepers(io::Environment& environment, ClusterId cluster,
+                                              const std::vector<io::Address>& nodes,
+                                              const Membership& members, io::Deadline deadline);
 
 // Fails unless the keepers that answer are enough to elect the asker.
 Status check_could_win(io::Environment& environment, ClusterId cluster, const std::vector<io::Address>& nodes,

@@ -87,7 +87,7 @@ def test_a_lost_file_and_a_damaged_one_in_a_local_directory_are_made_again(start
 def test_the_only_keeper_makes_its_files_again(machines):
     machines.run_on(1, "storage", "--create", machines.address(1))
     machines.start("storage", 1)
-    machines.start_database_node(DATABASE)
+    machines.start_database_node(DATABASE, "--keeper-count=1")
     for server in SERVERS[:2]:
         wait_for_first_file(machines, server)
     replace_disk(machines, SERVERS[0], keepers=())

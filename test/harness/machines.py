@@ -36,6 +36,7 @@ class Machines:
             encrypt-loopback = true
             [database]
             secret-file = "{self.key('database')}"
+            no-password = true
             local-cache = "64MiB"
             workers = 2
             [storage]
@@ -74,8 +75,8 @@ class Machines:
         self._start(number, [SPILLWAY, "memory", "--config", self.config, "--secret-file", self.key("memory"),
                              "--listen", self.address(number), "--capacity", "64MiB"])
 
-    def start_database_node(self, number):
-        self.start("database", number, "--clients", self.address(number, 2))
+    def start_database_node(self, number, *flags):
+        self.start("database", number, "--clients", self.address(number, 2), *flags)
 
     def start_cluster(self, stores):
         for number in KEEPERS + stores:

@@ -76,7 +76,7 @@ class Rig:
         self.start(number)
 
     def add_database(self, number, *flags, cache="8MiB"):
-        self._define("database", number, "--clients", self.address(number, 2), "--local-cache", cache, "--workers", "2", *flags)
+        self._define("database", number, "--clients", self.address(number, 2), "--local-cache", cache, "--workers", "2", "--no-password", *flags)
         self.start(number)
 
     def start(self, number, *flags):

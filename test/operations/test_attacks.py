@@ -83,7 +83,7 @@ def test_the_credentials_of_a_memory_node_start_no_database_node(start_cluster, 
     cluster = start_cluster(standbys=0)
     stolen, ports = RoleFile(cluster, "memory"), PortBlock()
     flags = ["--name=intruder", f"--listen=127.0.0.1:{ports.first}", f"--clients=127.0.0.1:{ports.first + 2}", "--workers=2",
-             "--local-cache=8MiB", "--dir", tmp_path / "data"]
+             "--local-cache=8MiB", "--dir", tmp_path / "data", "--no-password"]
     assert "needs database.key" in run_spillway("database", *access_flags(cluster, stolen.path), *flags, check=False).stderr
 
     forged, log = relabelled(stolen, "database", tmp_path / "forged"), tmp_path / "log"

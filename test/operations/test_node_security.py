@@ -77,8 +77,8 @@ def test_status_names_a_node_that_runs_with_the_wrong_secret(start_cluster, tmp_
     (tmp_path / "secret").touch(0o600)
     (tmp_path / "secret").write_text("not the secret of this cluster")
     with started_with(cluster, name, f"--secret-file={tmp_path / 'secret'}"):
-        eventually(lambda: cluster.node(name)["state"] != "down")
-        eventually(lambda: (node := cluster.node(name))["trouble"] or node["state"] == "catching-up")
+        eventually(lambda: "different cluster secrets" in cluster.node(name)["trouble"])
+        assert cluster.node(name)["state"] == "down"  # It cannot prove that it is that node.
         assert cluster.run("status").stdout.startswith("Degraded")
     cluster.up()
     eventually(lambda: cluster.run("status").stdout.startswith("Healthy"))

@@ -28,7 +28,7 @@ def machines(tmp_path):
         machines = Machines(tmp_path, cleanup)
         machines.run_on(1, "storage", "--create", machines.address(1))
         machines.start("storage", 1)
-        machines.start_database_node(DATABASE)
+        machines.start_database_node(DATABASE, "--keeper-count=1")
         machines.sql("CREATE TABLE entry (id int)")
         add_store(machines, 4)
         machines.wait_until_healthy_with(3)

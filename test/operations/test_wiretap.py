@@ -57,7 +57,7 @@ def main(directory):
     start(SPILLWAY, *storage)
     start(SPILLWAY, "memory", *access("memory"), "--listen=192.0.2.1:7200", "--capacity=64MiB")
     start(SPILLWAY, "database", *access("database"), "--listen=192.0.2.1:7000", "--clients=127.0.0.1:5433", "--local-cache=1MiB",
-          "--workers=2", "--dir", directory / "database")
+          "--workers=2", "--dir", directory / "database", "--no-password", "--keeper-count=1")
 
     dsn = "host=127.0.0.1 port=5433 user=spillway dbname=spillway"
     with eventually(lambda: psycopg.connect(dsn, autocommit=True), tolerate=psycopg.OperationalError) as connection:

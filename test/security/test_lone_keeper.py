@@ -4,7 +4,6 @@ import struct
 import pytest
 
 from harness import eventually
-from harness.marks import known_bug
 from storage.tools import command_of, start_by_hand
 
 from .heads import Head
@@ -83,8 +82,6 @@ def test_it_cannot_have_a_forged_user_adopted(start_cluster):
     assert not (is_believed(cluster, commands, addresses, deny_the_sealing) and logs_in(cluster, FORGED))
 
 
-@known_bug("a node that remembers no keepers", case="addresses")
-@known_bug("a node that remembers no keepers", case="liar")
 @pytest.mark.parametrize("known", ["membership", "addresses", "liar"])
 def test_it_cannot_bring_back_a_dropped_user(start_cluster, tmp_path, known):
     cluster, commands, addresses = start(start_cluster)

@@ -1,17 +1,9 @@
 """What docs/guide/security.md says that the design leaves open."""
-import urllib.error
-
 import pytest
 
 from harness.marks import known_bug
 
 SECRET = "q7Zk2Vx9Lm4Rt8Wb"  # Nothing repeats in it, so compression leaves it whole.
-
-
-@known_bug("monitoring without a login")
-def test_the_monitoring_port_asks_for_a_login(cluster):
-    with pytest.raises(urllib.error.HTTPError):
-        cluster.fetch(cluster.primary()["name"], "/metrics")
 
 
 @known_bug("rows in the clear")

@@ -119,9 +119,12 @@ Result<std::vector<io::Address>> Target::keepers() {
 
 log::KnownKeepers Target::known_keepers() {
   if (!environment_.credentials().keyring) return {};
-  const auto keepers = registry_.read_membership();
-  if (!keepers.ok()) return {};
-  return {.remembered = keepers->membership};
+  log::KnownKeepers known{.keeper_count = manifest_ ? manifest_->keeper_count() : 0};
+  if (const auto record = registry_.read_membership(); record.ok()) {
+    known.remembered = record->membership;
+    known.recollections = {record->recollection()};
+  }
+  return known;
 }
 
 Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, io::Deadline deadline) {
@@ -133,6 +136,11 @@ Result<std::string> Target::ask_primary(const cluster::ControlRequest& request, 
                      cluster::open_control(environment_, cluster_, primary->record.address));
     return ask(environment_, cluster_, candidates, primary->record, *channel, request, deadline);
   }
+  const auto has_refused = [](const cluster::Finding& node) {
+    return node.status.state == cluster::NodeState::down && !node.status.trouble.empty();
+  };
+  if (!found.nodes.empty() && std::ranges::all_of(found.nodes, has_refused))
+    return error(Code::not_permitted, "{} {}", found.nodes[0].record.name, found.nodes[0].status.trouble);
   return error(Code::unavailable, "there is no primary; see `spillway status`");
 }
 

@@ -34,6 +34,10 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
   add_address(command, "--listen", process.self.address, "Where other nodes call this one")->required();
   add_address(command, "--monitor", process.self.monitor,
               "For HTTP: metrics and health; by default the next port");
+  command
+      .add_option("--monitor-token-file", process.monitor_token_file,
+                  "That port then demands this token, except at /health, /primary and /replica")
+      ->type_name("FILE");
   add_count(command, "--workers", process.workers, 1, 256, "Threads")->capture_default_str();
   add_cores(command, "--cores", process.cores,
             "Run only on these. Given as many as there are workers, each keeps to one, which is faster if "
@@ -176,6 +180,10 @@ struct DatabaseFlags {
   NodeProcess process;
   cluster::DatabaseSettings settings;
   std::string password_file;
+  // Gains logins without a password, and no speed. It is off because whoever can connect, or is passed on by a
+  // proxy on this machine, is then the administrator. Turn it on for tests, on a machine that is yours alone
+  // (journal/bugs/security-node-without-a-password.md).
+  bool has_no_password = false;
 };
 
 // A large primary can write 200 MB of log a second. The usual tail would then last 0.6 s, and any longer
@@ -192,6 +200,10 @@ Status run_database(DatabaseFlags& flags) {
   flags.settings.clients.listen = flags.process.self.clients;
   if (!flags.password_file.empty()) {
     flags.settings.clients.password = or_wrong_setting(read_password(flags.password_file));
+  } else if (!flags.has_no_password) {
+    or_wrong_setting(error(Code::invalid_argument,
+                           "expected --password-file. To let anybody on this machine log in as any user "
+                           "instead, give --no-password"));
   }
   or_wrong_setting(
       io::TlsContext::load({flags.settings.clients.certificate_file, flags.settings.clients.key_file}));
@@ -238,9 +250,12 @@ void add_database(Commands& commands) {
            "For all sorts together; by default half of the free disk");
   add_addresses(command, "--storage-nodes", settings.storage_nodes,
                 "Lets it find them even if etcd is down when it first starts");
-  command
-      .add_option("--password-file", flags->password_file, "Of the user \"spillway\"; needed beyond loopback")
-      ->type_name("FILE");
+  add_count(command, "--keeper-count", settings.keeper_count, 1, log::max_voters,
+            "How many storage nodes keep the log. Until it knows them, it believes no shorter list")
+      ->capture_default_str();
+  command.add_option("--password-file", flags->password_file, "Of the user \"spillway\"")->type_name("FILE");
+  command.add_flag("--no-password", flags->has_no_password,
+                   "Without --password-file, let anybody log in as any user. Only on loopback");
   command.add_flag(
       "--adopt-users", settings.adopts_users,
       "For one start: trust all stored users and orders, once you remove remove-to-adopt-users in --dir");

@@ -96,6 +96,7 @@ CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
       .add("password-file", manifest.path("password"));
   if (node.readers.port != 0) command.add("readers", node.readers);
   command.add("storage-nodes", fmt::to_string(fmt::join(manifest.keeper_addresses(), ",")));
+  command.add("keeper-count", manifest.keeper_count());
   command.add("local-cache", manifest.local_cache_bytes())
       .add("workers", database_workers(manifest.settings()));
   if (const io::Cores cores = standby_cores(manifest); !cores.empty()) {

@@ -83,7 +83,7 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
   for (size_t i = 0; i < etcd_members(settings); ++i) {
     RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::etcd}).status());
   }
-  const size_t keepers = settings.storage_nodes == 5 ? 5 : 3;
+  const size_t keepers = manifest.keeper_count();
   for (size_t i = 0; i < settings.storage_nodes; ++i) {
     RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::storage, .keeps_log = i < keepers}).status());
   }
@@ -135,6 +135,10 @@ std::vector<io::Address> Manifest::keeper_addresses() const {
   std::vector<io::Address> addresses;
   for (const NodeRecord& node : keepers()) addresses.push_back(node.address);
   return addresses;
+}
+
+size_t Manifest::keeper_count() const {
+  return settings().storage_nodes == 5 ? 5 : std::min<size_t>(settings().storage_nodes, 3);
 }
 
 uint64_t Manifest::local_cache_bytes() const {

@@ -62,6 +62,8 @@ class Manifest {
   std::vector<cluster::NodeRecord> nodes(cluster::NodeKind kind) const;
   std::vector<cluster::NodeRecord> keepers() const;
   std::vector<io::Address> keeper_addresses() const;
+  // How many vote. During a replacement keepers() has one more.
+  size_t keeper_count() const;
 
   uint64_t local_cache_bytes() const;
   uint64_t memory_node_bytes() const;

@@ -1,5 +1,7 @@
 #include "cli/node/access.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
 #include <cstring>
@@ -10,6 +12,7 @@ namespace spillway::cli {
 namespace {
 
 constexpr size_t shortest_master_secret = 16;
+constexpr const char* byte_order_mark = "\xEF\xBB\xBF";
 
 // Not for the master secret: a cluster's keys may have been derived with it.
 std::string without_carriage_return(std::string line) {
@@ -102,11 +105,16 @@ Result<std::string> read_secret(const std::string& path) {
 }
 
 Result<std::string> read_password(const std::string& path) {
-  ASSIGN_OR_RETURN(const std::string line, read_secret(path));
-  if (line == "\r") return error(Code::invalid_argument, "{} is empty", path);
+  ASSIGN_OR_RETURN(const std::string saved, read_secret(path));
+  const std::string line = without_carriage_return(std::string(absl::StripPrefix(saved, byte_order_mark)));
+  if (line.empty()) return error(Code::invalid_argument, "{} is empty", path);
   if (line.find('\0') != std::string::npos)
     return error(Code::invalid_argument, "{} has a zero byte; save it as UTF-8, not UTF-16", path);
-  return without_carriage_return(line);
+  if (absl::StripAsciiWhitespace(line) != line) {
+    return error(Code::invalid_argument, "the line in {} begins or ends with a space or a tab; remove that",
+                 path);
+  }
+  return line;
 }
 
 }  // namespace spillway::cli

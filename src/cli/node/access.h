@@ -37,7 +37,8 @@ std::string role_file(const std::string& directory, io::Principal principal);
 
 // The file's first line. It refuses a file that everyone may read.
 Result<std::string> read_secret(const std::string& path);
-// The same, but the line may end in CRLF.
+// The same, but the line may end in CRLF, and follow a byte order mark. It refuses one that begins or ends
+// with white space, which nobody would see in the file.
 Result<std::string> read_password(const std::string& path);
 
 }  // namespace spillway::cli

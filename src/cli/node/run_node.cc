@@ -80,9 +80,9 @@ class RunningNode {
     });
   }
 
-  Status start(const NodeProcess& process, const StartRole& start_role) {
+  Status start(const NodeProcess& process, const cluster::NodeSettings& settings,
+               const StartRole& start_role) {
     return start_on(environment_, environment_.worker_count() - 1, [&]() -> Status {
-      const cluster::NodeSettings settings{process.access.cluster, process.access.etcd, process.self};
       for (const io::Address& address :
            {settings.self.address, settings.self.monitor, settings.self.clients, settings.self.readers}) {
         if (address.port != 0) RETURN_IF_ERROR(wait_until_free(environment_.network(), address));
@@ -182,9 +182,10 @@ void obey_signals(const sigset_t& signals, RunningNode& node, cluster::NodeKind 
 }
 
 Status run_until_stopped(io::Environment& environment, const NodeProcess& process,
-                         const StartRole& start_role, const sigset_t& signals) {
+                         const cluster::NodeSettings& settings, const StartRole& start_role,
+                         const sigset_t& signals) {
   RunningNode node(environment);
-  RETURN_IF_ERROR(node.start(process, start_role));
+  RETURN_IF_ERROR(node.start(process, settings, start_role));
   spdlog::info("version {} is listening on {} with {} workers; metrics are at http://{}/metrics",
                cluster::version, process.self.address, process.workers, process.self.monitor);
   tell_systemd_of_start();
@@ -204,6 +205,9 @@ bool is_told_to_stop_within_a_second() {
 
 Status run_node(const NodeProcess& process, const StartRole& start_role) {
   or_wrong_setting(check_settings(process));
+  cluster::NodeSettings settings{process.access.cluster, process.access.etcd, process.self};
+  if (!process.monitor_token_file.empty())
+    settings.monitor_token = or_wrong_setting(read_password(process.monitor_token_file));
   log_to_standard_error(process.self.name);
   io::Credentials credentials =
       or_wrong_setting(load_node_credentials(process.access, principal_of(process.self.kind)));
@@ -215,7 +219,7 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
   io::RealEnvironment environment(options_for(process, credentials));
   // A full disk passes, and a running node outlasts it. So must one that is starting (P5).
   for (bool has_complained = false;; has_complained = true) {
-    const Status status = run_until_stopped(environment, process, start_role, signals);
+    const Status status = run_until_stopped(environment, process, settings, start_role, signals);
     if (status.ok()) break;
     if (!status.is(Code::disk_full)) return status;
     if (!has_complained) spdlog::error("cannot start until there is room on the disk: {}", status);

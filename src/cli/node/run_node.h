@@ -15,6 +15,10 @@ namespace spillway::cli {
 struct NodeProcess {
   Access access;
   cluster::NodeRecord self;
+  // Gains a login at the monitoring port, and no speed. It is off because that port shows no rows, names or
+  // secrets, and every scraper would need the token. Turn it on if strangers can reach the port
+  // (journal/bugs/security-status-believed-http.md).
+  std::string monitor_token_file;
   size_t workers = 1;
   io::Duration zone_round_trip{};  // For benchmarks only. See io::ZoneDistance.
   // None: any. If there are as many as workers, each worker keeps to one, which gained about 5% on an idle

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/monitor/survey.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
 namespace {
@@ -16,6 +17,7 @@ constexpr io::Duration poll_interval = 100ms;
 // in the writer's zone, asking again is quicker than waiting. A second such answer gets the whole limit.
 constexpr io::Duration patience_with_a_first_tie = 100ms;
 constexpr io::Duration longest_isolation = 1s;
+constexpr io::Duration time_between_looks_for_a_fork = 1s;
 constexpr io::Duration time_for_etcd_to_start = 3s;
 constexpr io::Duration patience_with_a_change_of_role = 2s;
 // If the successor hangs, this and the takeover after it are still within the 5 s of a failover.
@@ -136,7 +138,7 @@ std::vector<io::Address> Election::storage_nodes() const {
     if (node.is_keeper() && !log::includes(addresses, node.address)) addresses.push_back(node.address);
   }
   for (const log::Members& more : {watcher_.roster().keepers.everyone(),
-                                   watcher_.recorded_keepers().everyone(), watcher_.roster().seeds}) {
+                                   watcher_.recorded().keepers.everyone(), watcher_.roster().seeds}) {
     for (const io::Address& member : more) {
       if (!log::includes(addresses, member)) addresses.push_back(member);
     }
@@ -145,12 +147,16 @@ std::vector<io::Address> Election::storage_nodes() const {
 }
 
 log::KnownKeepers Election::known_keepers() {
-  if (believes_any_keepers_) return {.record = &record_, .vacant_epoch = vacant_epoch_};
-  log::KnownKeepers known = watcher_.roster().known_keepers();
-  known.recorded = watcher_.recorded_keepers();
-  known.named = options_.storage_nodes;
+  log::KnownKeepers known;
+  if (!believes_any_keepers_) {
+    known = watcher_.roster().known_keepers();
+    if (environment_.credentials().keyring) known.recorded = watcher_.recorded().keepers;
+    known.named = options_.storage_nodes;
+    known.keeper_count = options_.keeper_count;
+  }
   known.record = &record_;
   known.vacant_epoch = vacant_epoch_;
+  known.recollections = {watcher_.recollection(), watcher_.recorded()};
   return known;
 }
 
@@ -165,13 +171,28 @@ std::vector<log::Recollection> Election::ask_database_nodes() {
   return all;
 }
 
-void Election::remember_keepers(const Database& database) {
+Status Election::remember_keepers(const Database& database) {
   obstacle_.clear();
   awaits_etcd_until_.reset();
   if (!database.holds_lease() && !watcher_.roster().keepers.voters.empty())
-    return;  // A successor may know better.
-  watcher_.note_keepers(database.storage_membership());
+    return {};  // A successor may know better.
   believes_any_keepers_ = false;
+  return watcher_.note_log(database.storage_membership(), txn::DatabaseParts::lineage_of(database));
+}
+
+void Election::look_for_fork(const Database& database) {
+  const log::Lineage lineage = txn::DatabaseParts::lineage_of(database);
+  const auto keep_any_proof_among = [&](const std::vector<log::Recollection>& recollections) {
+    if (!database.holds_lease()) return;  // Then theirs may be the fork, and our memory the proof.
+    for (const log::Recollection& known : recollections)
+      watcher_.check_against(known, database.storage_membership(), lineage).ignore();  // The next note fails.
+  };
+  do {
+    keep_any_proof_among(ask_database_nodes());
+    keep_any_proof_among(log::recall_from_keepers(environment_, options_.cluster, storage_nodes(),
+                                                  database.storage_membership(),
+                                                  io::after(long_question_limit)));
+  } while (io::sleep_for(time_between_looks_for_a_fork).ok());
 }
 
 Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led) {
@@ -182,7 +203,12 @@ Result<log::Tenancy> Election::ask_for_tenancy(io::Duration limit, bool was_led)
                                      io::after(was_led ? patience_with_a_first_tie : limit)));
   vacant_epoch_ = poll.promised;
   // What we remember may be the only proof that these are old copies.
-  if (poll.tenancy == log::Tenancy::led && poll.is_vouched_for) watcher_.note_keepers(poll.membership);
+  // If it is a fork, the primary asks for the proof, and an election heeds it.
+  if (poll.is_vouched_for && poll.tenancy == log::Tenancy::led) {
+    watcher_.note_log(poll.membership, poll.lineage).ignore();
+  } else if (poll.is_vouched_for) {
+    watcher_.check_against(watcher_.recorded(), poll.membership, poll.lineage).ignore();
+  }
   watcher_.note_intents(watcher_.roster().returns_among(poll.membership.voters));
   return awaits_etcd(poll) ? log::Tenancy::doubtful : poll.tenancy;
 }

@@ -25,6 +25,7 @@ class Election {
     std::string name;
     ClusterId cluster{};
     std::vector<io::Address> storage_nodes;  // Needed only if etcd is down when it first starts.
+    size_t keeper_count = 0;                 // KK5.
   };
 
   Election(io::Environment& environment, Options options, Registry& registry, Watcher& watcher)
@@ -48,8 +49,11 @@ class Election {
   log::KnownKeepers known_keepers();
   // On the operator's word, until this node next leads.
   void believe_any_keepers() { believes_any_keepers_ = true; }
-  // For a primary, which calls it several times a second.
-  void remember_keepers(const Database& database);
+  // For a primary, which calls it several times a second. Fails once its log is known to be a fork (RL6).
+  Status remember_keepers(const Database& database);
+  // For a primary. Until it is cancelled, it asks the other database nodes and all storage nodes for proof of
+  // that. They may have been silent at the election.
+  void look_for_fork(const Database& database);
   // Why a node that does not lead may be of no use as a standby. Empty if it has just reached most keepers.
   std::string trouble() const;
   void note_failed_takeover(const Status& failure) { obstacle_ = failure.message(); }

@@ -1,5 +1,10 @@
 #include "cluster/http/http.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
@@ -7,6 +12,7 @@
 
 #include "base/units.h"
 #include "io/byte_queue.h"
+#include "io/crypto.h"
 #include "io/tasks/priority.h"
 
 namespace spillway::cluster {
@@ -56,6 +62,22 @@ Result<http::message<is_request, http::string_body>> receive(io::Socket& socket,
   return parser.release();
 }
 
+std::string token_in(const std::string& authorization) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(authorization, absl::MaxSplits(' ', 1));
+  const std::string credentials(absl::StripAsciiWhitespace(parts.second));
+  if (absl::EqualsIgnoreCase(parts.first, "Bearer")) return credentials;
+  std::string login;
+  if (!absl::EqualsIgnoreCase(parts.first, "Basic") || !absl::Base64Unescape(credentials, &login)) return {};
+  const size_t colon = login.find(':');
+  return colon == std::string::npos ? "" : login.substr(colon + 1);
+}
+
+// It compares digests, so the time that this takes tells nothing of the token.
+bool admits(const HttpLogin& login, std::string_view path, const std::string& authorization) {
+  return login.token.empty() || std::ranges::count(login.open_paths, path) > 0 ||
+         io::sha256(token_in(authorization)) == io::sha256(login.token);
+}
+
 }  // namespace
 
 Result<std::string> fetch(io::Environment& environment, const HttpRequest& request, io::Deadline deadline) {
@@ -74,9 +96,11 @@ Result<std::string> fetch(io::Environment& environment, const HttpRequest& reque
   return std::move(response.body());
 }
 
-HttpServer::HttpServer(io::Environment& environment, std::unique_ptr<io::Listener> listener, Handler handler)
+HttpServer::HttpServer(io::Environment& environment, std::unique_ptr<io::Listener> listener, Handler handler,
+                       HttpLogin login)
     : listener_(std::move(listener)),
       handler_(std::move(handler)),
+      login_(std::move(login)),
       max_connections_(
           std::min(most_connections, environment.process().descriptor_limit / descriptors_per_connection)),
       tasks_(environment) {
@@ -117,11 +141,15 @@ void HttpServer::answer(io::Socket& socket) {
   const http::verb method = request.ok() ? request->method() : http::verb::unknown;
   if (method == http::verb::get || method == http::verb::head || method == http::verb::options) {
     const std::string_view target(request->target().data(), request->target().size());
-    response = handler_(target.substr(0, target.find('?')));
+    const std::string_view path = target.substr(0, target.find('?'));
+    response = admits(login_, path, std::string((*request)[http::field::authorization]))
+                   ? handler_(path)
+                   : HttpResponse{.status = 401, .body = "this needs the token in --monitor-token-file\n"};
   }
   http::response<http::string_body> message(http::int_to_status(response.status), http_1_1,
                                             std::move(response.body));
   message.set(http::field::content_type, response.content_type);
+  if (response.status == 401) message.set(http::field::www_authenticate, R"(Basic realm="Spillway")");
   message.set(http::field::cache_control, "no-store");
   send(socket, message, deadline, method != http::verb::head).ignore();
 }

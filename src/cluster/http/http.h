@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 #include "io/environment.h"
@@ -29,13 +30,20 @@ struct HttpResponse {
 // The body of the answer. Any status but 200 is an error.
 Result<std::string> fetch(io::Environment& environment, const HttpRequest& request, io::Deadline deadline);
 
+// A request bears the token as `Authorization: Bearer`, or as the password of any user, as a browser sends it.
+struct HttpLogin {
+  std::string token;  // Empty if none is needed.
+  std::vector<std::string> open_paths;
+};
+
 // Answers GET requests, on the worker that made it. It does so in the background, and at a bounded rate, so
 // that a flood of requests waits in the kernel's queue of connections and takes little from the node.
 class HttpServer {
  public:
   using Handler = std::function<HttpResponse(std::string_view path)>;
 
-  HttpServer(io::Environment& environment, std::unique_ptr<io::Listener> listener, Handler handler);
+  HttpServer(io::Environment& environment, std::unique_ptr<io::Listener> listener, Handler handler,
+             HttpLogin login = {});
 
  private:
   void accept_connections();
@@ -43,6 +51,7 @@ class HttpServer {
 
   const std::unique_ptr<io::Listener> listener_;
   const Handler handler_;
+  const HttpLogin login_;
   const size_t max_connections_;
   io::Lobby lobby_;
   io::Instant paid_off_at_;  // When the answers so far would have ended, had they kept to the rate.

@@ -68,10 +68,20 @@ Result<NodeStatus> ask_over_channel(io::Environment& environment, ClusterId clus
   return parse_status(node, answer.payload);
 }
 
-// The first answer counts. The channel is tried once HTTP has failed, or has had a quarter of the time.
+// Without a secret the first answer counts. The channel is tried once HTTP has failed, or has had a quarter of the time.
 // It is also asked for the names that HTTP leaves out.
 void ask(io::Environment& environment, std::optional<ClusterId> cluster, Finding& node,
          io::Deadline deadline) {
+  // Anybody on the network can answer HTTP in a node's place.
+  if (cluster && environment.credentials().keyring && node.record.kind != NodeKind::etcd) {
+    Result<NodeStatus> status = ask_over_channel(environment, *cluster, node.record, deadline);
+    if (status.ok()) {
+      node.status = *std::move(status);
+    } else if (status.status().is(Code::not_permitted) || status.status().is(Code::invalid_argument)) {
+      node.status.trouble = fmt::format("cannot be asked: {}", status.status().message());
+    }
+    return;
+  }
   io::Wakeup http_has_ended;
   io::TaskGroup over_http(environment);
   io::TaskGroup over_channel(environment);

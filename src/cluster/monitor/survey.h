@@ -46,8 +46,8 @@ struct Survey {
 
 // Weighs what the nodes say of themselves against what the primary sees of them.
 Survey survey_of(std::vector<Finding> answers);
-// Given their cluster, it takes no node of another for one of them, and also asks over a channel those whose
-// monitoring port is slow, as under a flood.
+// Given their cluster, it takes no node of another for one of them. With a secret it then asks only over channels.
+// Without one it does so where the monitoring port is slow, as under a flood, or demands a token.
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline,
                    std::optional<ClusterId> cluster = std::nullopt);
 // Whether a node of that name runs there.

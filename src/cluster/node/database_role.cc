@@ -47,7 +47,8 @@ class DatabaseRole final : public Role {
         settings_(settings),
         registry_(environment, node.etcd, node.cluster),
         watcher_(environment, registry_, settings.directory + "/roster.json", node.cluster),
-        election_(environment, {node.self.name, node.cluster, settings.storage_nodes}, registry_, watcher_),
+        election_(environment, {node.self.name, node.cluster, settings.storage_nodes, settings.keeper_count},
+                  registry_, watcher_),
         clients_(std::move(clients)),
         control_(std::move(control)),
         witness_(
@@ -233,7 +234,7 @@ class DatabaseRole final : public Role {
                                    std::move(witnesses), standby_.follower(), start + take_over_time_limit));
     if (adopts_users) adopts_until_ = {};
     standby_.reset();
-    election_.remember_keepers(primary_->database());
+    election_.remember_keepers(primary_->database()).ignore();  // If it fails, so does the next in lead().
     exchange_with_orders();
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());
@@ -249,13 +250,15 @@ class DatabaseRole final : public Role {
     Database& database = primary_->database();
     if (settings_.embedded_client) embedded.spawn([&] { settings_.embedded_client(database); });
     const log::Lineage lineage = txn::DatabaseParts::lineage_of(database);
+    io::TaskGroup looking(environment_);
+    looking.spawn([&] { election_.look_for_fork(database); }, io::StackSize::large);
     while (true) {
       const Status deposed = database.wait_until_deposed(io::after(check_interval));
       if (io::is_cancelled()) return {Code::cancelled, "it was asked to hand over, or to stop"};
       if (!deposed.is(Code::timed_out)) return {Code::fenced, "another node has taken over"};
       RETURN_IF_ERROR(election_.check_still_leading(database));
       if (io::now() < adopts_until_) return {Code::cancelled, "it takes over again, to adopt the users"};
-      election_.remember_keepers(database);
+      RETURN_IF_ERROR(election_.remember_keepers(database));
       watcher_.note_durable(lineage.point_at(txn::DatabaseParts::durable_end_of(database)));
       exchange_with_orders();
       if (watcher_.roster().has_pool_in(node_.self.zone))

@@ -21,6 +21,7 @@ struct DatabaseSettings {
   uint64_t local_cache_bytes = 0;
   uint64_t temporary_file_bytes = sql::EngineOptions().temporary_file_bytes;
   std::vector<io::Address> storage_nodes;
+  size_t keeper_count = 3;  // What it expects while it remembers no keepers (KK5).
   pgwire::ServerOptions clients;
   // If it takes over within ten minutes of its start, it trusts all users and orders that it finds. That
   // gains logins when true rows are being ignored; there is no figure to measure. It is off because it would

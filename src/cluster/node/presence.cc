@@ -21,12 +21,14 @@ constexpr std::string_view status_page =
 constexpr io::Duration min_registration_interval = 50ms;
 constexpr io::Duration max_registration_interval = 3s;
 constexpr io::Duration survey_time_limit = 600ms;
+// With a secret, each costs a handshake with every node.
+constexpr io::Duration time_between_surveys = 100ms;
 
 HttpResponse json_response(const Json& json) {
   return {.content_type = "application/json", .body = to_text(json)};
 }
 
-// The monitoring port has no login. A trouble quotes the names of tables and users, and an error that follows
+// The monitoring port is plain HTTP, and may have no login. A trouble quotes the names of tables and users, and an error that follows
 // one may show a value.
 NodeStatus for_strangers(NodeStatus status) {
   const size_t first_name = status.trouble.find('"');
@@ -45,7 +47,8 @@ Presence::Presence(io::Environment& environment, const NodeSettings& settings, c
       self_(settings.self),
       role_(role),
       registry_(environment, settings.etcd, settings.cluster),
-      server_(environment, std::move(listener), [this](std::string_view path) { return answer(path); }),
+      server_(environment, std::move(listener), [this](std::string_view path) { return answer(path); },
+              {settings.monitor_token, {"/health", "/primary", "/replica"}}),
       tasks_(environment) {
   self_.id = role.id();
   offer_status();
@@ -54,7 +57,11 @@ Presence::Presence(io::Environment& environment, const NodeSettings& settings, c
 
 void Presence::offer_status() {
   const auto tell = [handle = std::weak_ptr(handle_)](io::Channel& channel) {
-    if (const auto presence = handle.lock()) channel.try_send({.payload = to_text((*presence)->status())});
+    const auto presence = handle.lock();
+    if (!presence) return;
+    const NodeStatus status = (*presence)->status();
+    const bool may_see_names = channel.require(io::Right::read_log).ok();  // They are in the log too.
+    channel.try_send({.payload = to_text(may_see_names ? status : for_strangers(status))});
   };
   role_.server().serve_on(io::worker_index(), status_service_of(self_.kind), tell);
 }
@@ -115,6 +122,8 @@ HttpResponse Presence::survey(const std::vector<NodeRecord>& nodes) {
   const uint64_t begun_before = surveys_begun_;
   const std::lock_guard turn(surveying_);
   if (surveys_begun_ == begun_before) {
+    io::sleep_until(next_survey_at_).ignore();
+    next_survey_at_ = io::after(time_between_surveys);
     ++surveys_begun_;
     Survey found = take_survey(environment_, nodes, io::after(survey_time_limit), cluster_);
     for (Finding& node : found.nodes) node.status = for_strangers(std::move(node.status));

@@ -3,8 +3,8 @@
 //   /health    200 if the node is up, 503 while it catches up
 //   /status    a NodeStatus
 //   /cluster   a survey of all nodes, and / the status page, on database nodes
-// All of it is read-only, and shows neither rows nor secrets. Any stranger can keep that port busy, so the
-// status is also told over a channel.
+// All of it is read-only, and shows neither rows nor secrets. Any stranger can keep that port busy, or answer
+// in its place, so the status is also told over a channel.
 #pragma once
 
 #include <memory>
@@ -43,6 +43,7 @@ class Presence {
   bool leaves_name_to_another_ = false;
   io::Mutex surveying_;
   uint64_t surveys_begun_ = 0;
+  io::Instant next_survey_at_;
   HttpResponse last_survey_;
   HttpServer server_;
   // The role's server lives longer than this, and so holds it weakly.

@@ -19,6 +19,7 @@ struct NodeSettings {
   ClusterId cluster{};
   std::vector<io::Address> etcd;
   NodeRecord self;
+  std::string monitor_token;  // Empty if the monitoring port asks for none.
 };
 
 class Role {

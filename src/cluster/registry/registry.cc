@@ -126,12 +126,16 @@ Result<log::MembershipRecord::Entry> Registry::read_membership() {
     return found;
   }
   const auto membership = parse_json<log::Membership>(entry->value, "membership");
-  if (membership.ok() && membership->is_valid()) found.membership = *membership;
-  return found;
+  const auto rest = parse_json<log::Recollection>(entry->value, "membership");
+  if (!membership.ok() || !membership->is_valid() || !rest.ok()) return found;
+  return log::MembershipRecord::Entry{*membership, found.revision, rest->durable, rest->overrides};
 }
 
 Status Registry::write_membership(const log::MembershipRecord::Entry& entry) {
-  const std::string value = signed_values_.sign(membership_key_, entry.membership);
+  Json json = entry.membership;
+  json["durable"] = entry.durable;
+  json["overrides"] = entry.overrides;
+  const std::string value = signed_values_.sign(membership_key_, json);
   ASSIGN_OR_RETURN(const bool is_written,
                    etcd_.put_if_unchanged(membership_key_, value, Revision{entry.revision}));
   return is_written ? Status() : error(Code::conflict, "another primary has recorded the membership");

@@ -29,6 +29,7 @@ struct Roster {
   ClusterId cluster{};                        // O5.
   log::Membership keepers;                    // The last under which this node has seen a writer at work.
   log::TimelinePoint durable;                 // How far it has seen the log durable.
+  std::vector<log::TimelineId> overrides;     // Of that log (LI6).
   std::vector<io::Address> seeds;             // Where keepers may be, until that is known.
   std::map<std::string, uint64_t> forgotten;  // O6. When, in the terms of NodeRecord::announced_at.
 
@@ -58,7 +59,7 @@ struct Roster {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, cluster, keepers, durable, seeds,
-                                                forgotten)
+                                                forgotten, overrides)
 
 // A roster in a file has this number as "version". Those of 0.1.0 and 0.2.0 have none.
 inline constexpr int roster_version = 2;

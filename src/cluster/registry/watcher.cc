@@ -58,7 +58,7 @@ Watcher::Watcher(io::Environment& environment, Registry& registry, std::string r
 
 void Watcher::look() {
   if (!refresh_claim().ok() || !refresh_roster().ok()) claim_.reset();
-  if (claim_ && environment_.credentials().keyring) refresh_keepers().ignore();
+  if (claim_) refresh_keepers().ignore();
   if (roster_ != saved_roster_) save_soon();
   if (claim_) post_notices().ignore();
 }
@@ -71,22 +71,47 @@ Status Watcher::refresh_claim() {
 }
 
 Status Watcher::refresh_keepers() {
-  ASSIGN_OR_RETURN(log::MembershipRecord::Entry entry, registry_.read_membership());
-  if (!entry.membership.voters.empty()) recorded_keepers_ = std::move(entry.membership);
+  ASSIGN_OR_RETURN(const log::MembershipRecord::Entry entry, registry_.read_membership());
+  if (!entry.membership.voters.empty()) recorded_ = entry.recollection();
   return {};
 }
 
-void Watcher::note_keepers(log::Membership keepers) {
-  keepers.signature.clear();
-  if (keepers == roster_.keepers) return;
-  // The new writer may be of another history (RL3).
-  if (keepers.epoch != roster_.keepers.epoch) roster_.durable = durable_ = {};
-  roster_.keepers = std::move(keepers);
-  roster_.seeds.clear();
-  save_soon();
+// Whoever had the proof may fall silent again. From now on this node has it, across restarts too.
+Status Watcher::check_against(const log::Recollection& known, const log::Membership& keepers,
+                              const log::Lineage& lineage) {
+  const std::string fork = known.find_fork(keepers, lineage);
+  if (fork.empty()) return {};
+  noted_log_.reset();
+  if (recollection().find_fork(keepers, lineage).empty()) {
+    roster_.keepers = known.keepers;
+    roster_.keepers.signature.clear();
+    roster_.durable = durable_ = known.durable;
+    roster_.overrides = known.overrides;
+    save_soon();
+  }
+  return error(Code::fenced, "{}, and the log that this node has been using lacks that", fork);
 }
 
-void Watcher::note_durable(const log::TimelinePoint& point) {
+Status Watcher::note_log(log::Membership keepers, const log::Lineage& lineage) {
+  RETURN_IF_ERROR(check_against(recollection(), keepers, lineage));
+  RETURN_IF_ERROR(check_against(recorded_, keepers, lineage));
+  noted_log_ = {.history = lineage.history, .timeline = lineage.current()};
+  keepers.signature.clear();
+  std::vector<log::TimelineId> overrides = lineage.overrides();
+  // The new writer may be of another history (RL3).
+  const bool is_point_void = keepers.epoch != roster_.keepers.epoch || !lineage.includes(durable_);
+  if (!is_point_void && keepers == roster_.keepers && overrides == roster_.overrides) return {};
+  if (is_point_void) roster_.durable = durable_ = {};
+  roster_.keepers = std::move(keepers);
+  roster_.overrides = std::move(overrides);
+  roster_.seeds.clear();
+  save_soon();
+  return {};
+}
+
+void Watcher::note_durable(log::TimelinePoint point) {
+  if (!noted_log_ || point.timeline != noted_log_->timeline) return;
+  point.history = noted_log_->history;
   durable_ = point;
   if (point.timeline == roster_.durable.timeline && io::now() < next_save_of_durable_) return;
   next_save_of_durable_ = io::after(time_between_saves_of_durable);

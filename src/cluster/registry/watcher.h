@@ -26,16 +26,22 @@ class Watcher {
   // None while etcd does not answer.
   const std::optional<Claim>& claim() const { return claim_; }
   // As etcd last had it.
-  const log::Membership& recorded_keepers() const { return recorded_keepers_; }
+  const log::Recollection& recorded() const { return recorded_; }
 
   // Has the claim name us, unless it names a newer epoch. Zero stops that.
   void advertise(const std::string& holder, Epoch epoch) { own_claim_ = {.holder = holder, .epoch = epoch}; }
 
-  // Never suspends. It is saved soon.
-  void note_keepers(log::Membership keepers);
-  // Never suspends. It is saved about once a second.
-  void note_durable(const log::TimelinePoint& point);
-  log::Recollection recollection() const { return {roster_.keepers, durable_}; }
+  // Never suspends. It is saved soon. Fails as fenced if what this node or etcd remembers shows that log to be
+  // a fork, and then keeps the proof instead (RL6).
+  Status note_log(log::Membership keepers, const log::Lineage& lineage);
+  // The same for what somebody else remembers, which is kept only if it is such a proof.
+  Status check_against(const log::Recollection& known, const log::Membership& keepers,
+                       const log::Lineage& lineage);
+  // Never suspends. It is saved about once a second, if it is of the log that was noted.
+  void note_durable(log::TimelinePoint point);
+  log::Recollection recollection() const {
+    return {.keepers = roster_.keepers, .durable = durable_, .overrides = roster_.overrides};
+  }
 
   // Never suspends. They are saved with the next look.
   void note_intents(const std::map<std::string, Intent>& intents);
@@ -64,6 +70,7 @@ class Watcher {
   Roster roster_;
   Roster saved_roster_;
   log::TimelinePoint durable_;
+  std::optional<log::TimelinePoint> noted_log_;  // Its history and its timeline. None beside a fork.
   io::Instant next_save_of_durable_;
   uint64_t saves_asked_for_ = 0;
   uint64_t saves_done_ = 0;
@@ -72,7 +79,7 @@ class Watcher {
   io::LogThrottle complaints_{std::chrono::minutes(1)};
   std::map<std::string, Intent> posted_notices_;
   std::vector<NodeRecord> doubted_records_;
-  log::Membership recorded_keepers_;
+  log::Recollection recorded_;
   std::optional<Claim> claim_;
   Claim own_claim_;
   io::TaskGroup tasks_;

@@ -63,10 +63,11 @@ Status Acceptor::check_history(const Elected& elected, Lsn end, Lsn durable) con
 
 // Without this, takeovers that fail before anybody is admitted would each add a timeline.
 void Acceptor::note_new_timeline(const Elected& elected) {
-  const auto began_it = [&](bool has_gone_back) {
-    return elected.lineage.current() == new_timeline(raw(elected.writer), has_gone_back);
-  };
-  vouches_ |= state_.promised_to == elected.writer && (began_it(false) || began_it(true));
+  const TimelineId current = elected.lineage.current();
+  const uint64_t writer = raw(elected.writer);
+  const bool began_it = current == new_timeline(writer, false) || current == new_timeline(writer, true) ||
+                        current == new_trusted_timeline(writer);
+  vouches_ |= state_.promised_to == elected.writer && began_it;
 }
 
 Result<Lsn> Acceptor::cut_for(const Elected& elected, Lsn end, Lsn durable) const {

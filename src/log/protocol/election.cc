@@ -63,6 +63,7 @@ Election::Election(WriterId writer, Members seeds, MembershipCheck check, std::v
       earlier_ids_(std::move(earlier_ids)),
       recollections_{{.keepers = check_.known().remembered},
                      {.keepers = check_.known().recorded, .has_committed = true}},
+      whole_recollections_(check_.known().recollections),
       has_asked_others_(check_.known().record == nullptr) {}
 
 Members Election::nodes() const {
@@ -83,6 +84,7 @@ void Election::on_recollections(const std::vector<Recollection>& recollections) 
   has_asked_others_ = true;
   for (const Recollection& known : recollections) {
     if (std::ranges::count(recollections_, known) == 0) recollections_.push_back(known);
+    if (std::ranges::count(whole_recollections_, known) == 0) whole_recollections_.push_back(known);
   }
 }
 
@@ -139,6 +141,8 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
     return;
   }
   if (ballot.vouches) vouchers_[node] = ballot;
+  trusted_.erase(node);
+  if (ballot.is_trusted) trusted_.insert(node);
 
   if (!is_surveying()) {
     if (report.promised < epoch_) return;  // It answers the survey.
@@ -161,6 +165,7 @@ void Election::on_ballot(const io::Address& node, Ballot ballot, io::Instant now
 void Election::on_disconnect(const io::Address& node) {
   roll_.forget(node);
   ballots_.erase(node);
+  trusted_.erase(node);
 }
 
 bool Election::has_proof() const {
@@ -218,10 +223,40 @@ std::string Election::find_proof_of_age() const {
   return {};
 }
 
+const Ballot* Election::best_ballot() const {
+  const Ballot* best = nullptr;
+  for (const auto& [node, received] : ballots_) {
+    const Ballot& ballot = received.ballot;
+    if (roll_.counts(node) && !is_stranger(ballot) && (best == nullptr || ballot.tip() > best->tip()))
+      best = &ballot;
+  }
+  return best;
+}
+
+std::string Election::find_fork() const {
+  const Ballot* best = best_ballot();
+  if (best == nullptr || has_had_no_writer(membership_)) return {};
+  for (const Recollection& known : whole_recollections_) {
+    if (std::string proof = known.find_fork(membership_, best->lineage); !proof.empty()) return proof;
+  }
+  return {};
+}
+
+bool Election::has_word_for_every_disk() const {
+  return std::ranges::all_of(membership_.voting_members(),
+                             [&](const io::Address& node) { return trusted_.contains(node); });
+}
+
 std::string Election::find_objection() const {
-  if (!needs_recollections()) return {};
   if (std::string proof = find_proof_of_age(); !proof.empty()) return proof;
-  if (!has_proof()) return {};
+  if (membership_.voters.empty() || !has_proof()) return {};
+  if (const std::string fork = find_fork(); !fork.empty() && !has_word_for_every_disk()) {
+    return fmt::format(
+        "{}, and {} have gone on without that, so these are former keepers, or old copies. Each of the two "
+        "logs may have commits that the other lacks. To choose one, see docs/guide/operating.md#two-logs",
+        fork, fmt::join(membership_.voting_members(), ", "));
+  }
+  if (!needs_recollections()) return {};
   if (!has_asked_others_) return "waiting to hear what etcd and the database nodes remember of the log";
   if (has_had_no_writer(membership_) || roll_.has_admitted_majority(membership_)) return {};
   // A joint step that none of them shows may never have been sent. If it was, the newcomer knows.
@@ -249,14 +284,13 @@ void Election::ask_for_promises() {
 void Election::decide() {
   CHECK(!is_surveying() && !is_lost_ && has_proof());  // EL2.
   CHECK(find_objection().empty());                     // EL9.
-  const Ballot* best = nullptr;
+  const Ballot* const best = best_ballot();
   Lsn remembered_from{};
   Mandate mandate{.writer = writer_, .membership = membership_};
   for (const auto& [node, received] : ballots_) {
     const Ballot& ballot = received.ballot;
     if (!roll_.counts(node) || is_stranger(ballot)) continue;
     CHECK(ballot.report.promised == epoch_ && ballot.promised_to == writer_);  // EL2.
-    if (best == nullptr || ballot.tip() > best->tip()) best = &ballot;
     remembered_from = std::max(remembered_from, ballot.lineage.timelines.front().start);
     mandate.durable = std::max(mandate.durable, ballot.report.durable);
     mandate.time = std::max(mandate.time, ballot.time);
@@ -268,8 +302,8 @@ void Election::decide() {
   // Keepers that have just started assume a lease, but before the first epoch there was nobody to hold one.
   if (epoch_ == Epoch{1}) mandate.earlier_leases_end = {};
   mandate.history = best->history.continued(epoch_, best->report.synced, mandate.durable);
-  mandate.lineage = best->lineage.continued(best->report.synced, new_timeline(raw(writer_), has_gone_back()),
-                                            is_vouched_for());
+  mandate.lineage =
+      best->lineage.continued(best->report.synced, next_timeline(), is_vouched_for() && find_fork().empty());
   forget_before(mandate.lineage, std::min(remembered_from, best->report.synced));
   mandate.membership.epoch = epoch_;
   mandate.membership.signature.clear();
@@ -278,6 +312,12 @@ void Election::decide() {
   }
   CHECK(mandate.epoch() == epoch_ && mandate.durable <= mandate.inherited_end());  // EL3.
   mandate_ = std::move(mandate);
+}
+
+TimelineId Election::next_timeline() const {
+  if (has_gone_back() || !find_fork().empty()) return new_timeline(raw(writer_), /*has_gone_back=*/true);
+  return has_word_for_every_disk() ? new_trusted_timeline(raw(writer_))
+                                   : new_timeline(raw(writer_), /*has_gone_back=*/false);
 }
 
 bool Election::is_vouched_for() const {

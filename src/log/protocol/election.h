@@ -18,10 +18,13 @@
 //        keepers that are behind that elect nobody (RL1). Only the operator's word for every disk overrules
 //        it.
 //   EL10. A candidate for a vacancy gives way to a rival that has been promised a later epoch meanwhile.
+//   EL11. Keepers that have gone on from an old copy elect nobody, even if they have followed a writer since
+//        (RL6). Only the operator's word for every disk overrules that, and the lineage records it (LI6).
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "log/protocol/known_keepers.h"
@@ -84,6 +87,12 @@ class Election {
   // EL9. Both are empty if there is none.
   std::string find_proof_of_age() const;
   std::string find_objection() const;
+  // EL11. Empty if there is none.
+  std::string find_fork() const;
+  bool has_word_for_every_disk() const;
+  // Of those that count, the one with the greatest tip. Null if none does.
+  const Ballot* best_ballot() const;
+  TimelineId next_timeline() const;
   // The recollections, and what the keepers know of log that they do not hold (RL4, RL5).
   std::vector<Recollection> evidence() const;
   void ask_for_promises();
@@ -101,14 +110,16 @@ class Election {
 
   const WriterId writer_;
   const Members seeds_;
-  const MembershipCheck check_;
+  MembershipCheck check_;
   const std::vector<WriterId> earlier_ids_;
   Membership membership_;
   Epoch epoch_{};
   RollCall roll_;
   std::map<io::Address, Received> ballots_;
   std::map<io::Address, Ballot> vouchers_;  // From the survey too.
+  std::set<io::Address> trusted_;           // Likewise.
   std::vector<Recollection> recollections_;
+  std::vector<Recollection> whole_recollections_;  // Without the bare memberships, which name no overrides.
   bool has_asked_others_;
   std::optional<Mandate> mandate_;
   bool is_lost_ = false;

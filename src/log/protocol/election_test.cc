@@ -286,6 +286,37 @@ TEST(Election, NewKeepersWithoutASignatureAreBelievedOnceTheOperatorNamesThem) {
   EXPECT_TRUE(elects("def"));
 }
 
+// KK5.
+TEST(Election, WithoutMemoryItBelievesNoListThatIsShorterThanExpected) {
+  for (const size_t keeper_count : {1, 3}) {
+    for (const Membership& alone : {newer("a"), signed_by(io::Principal::database, newer("a"))}) {
+      const Members named = nodes_called("a");
+      Election election(me, named, knowing({.named = named, .keeper_count = keeper_count}));
+      Voter a(0);
+      a.ballot.membership = alone;
+      canvass(election, {&a});
+      EXPECT_EQ(election.mandate().has_value(), keeper_count == 1);
+    }
+  }
+}
+
+TEST(Election, WithoutMemoryAnUnsignedListNeedsAMajorityOfTheNamedKeepers) {
+  const auto elects = [](const Membership& shown, std::string_view named, std::string_view seeds) {
+    Election election(me, nodes_called(seeds),
+                      MembershipCheck({.named = nodes_called(named), .keeper_count = 3}, cluster,
+                                      keys_of(io::Principal::database), nodes_called(seeds)));
+    Voter a(0), d(3), e(4);
+    for (Voter* voter : {&a, &d, &e}) voter->ballot.membership = shown;
+    canvass(election, {&a, &d, &e});
+    return election.mandate().has_value();
+  };
+  EXPECT_FALSE(elects(newer("ade"), "abc", "abcde"));
+  EXPECT_FALSE(elects(newer("ade"), "a", "a"));
+  EXPECT_TRUE(elects(newer("ade"), "abd", "abd"));
+  EXPECT_TRUE(elects(newer("ade"), "", "ade"));
+  EXPECT_TRUE(elects(signed_by(io::Principal::database, newer("ade")), "a", "a"));
+}
+
 TEST(Election, ATrueLoneKeeperIsBelievedAboutItsSuccessor) {
   Election election(me, members, knowing({.remembered = {.voters = nodes_called("a")}}));
   Voter a(0), d(3);
@@ -358,6 +389,21 @@ TEST_F(ElectionAmongFormerKeepers, OnlyTheWordForEveryDiskOverrulesThat) {
   EXPECT_FALSE(elects({&a_, &old_b_, &c_}, present_));
   old_b_.trust_disk();
   EXPECT_TRUE(elects({&a_, &old_b_, &c_}, present_));
+}
+
+// EL11.
+TEST_F(ElectionAmongFormerKeepers, NeitherALaterEpochNorAWriterSinceExcusesAFork) {
+  known_.recollections = {{.keepers = present_}};
+  for (Voter* voter : {&a_, &old_b_, &c_}) {
+    voter->ballot.membership.epoch = voter->ballot.report.promised = Epoch{5};
+    voter->ballot.report.standing = Standing::admitted;
+    voter->ballot.vouches = true;
+  }
+  EXPECT_FALSE(elects({&a_, &old_b_, &c_}));
+  for (Voter* voter : {&a_, &c_}) voter->trust_disk();
+  EXPECT_FALSE(elects({&a_, &old_b_, &c_}));
+  old_b_.trust_disk();
+  EXPECT_TRUE(elects({&a_, &old_b_, &c_}));
 }
 
 TEST_F(ElectionAmongFormerKeepers, AnEmptyDirectoryNeedsThatWordToo) {

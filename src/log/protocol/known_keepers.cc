@@ -31,9 +31,8 @@ bool MembershipCheck::is_signed(const Membership& shown) const {
                       keyring_->is_signed_by(io::Principal::administrator, text, shown.signature));
 }
 
-// KK4.
-bool MembershipCheck::believes_any() const {
-  return !keyring_ || (known_.remembered.voters.empty() && known_.recorded.voters.empty());
+bool MembershipCheck::knows_no_keepers() const {
+  return known_.remembered.voters.empty() && known_.recorded.voters.empty();
 }
 
 // The lists are never mixed, or a keeper that has another address in each would count twice.
@@ -43,7 +42,8 @@ bool MembershipCheck::are_familiar(const Members& voters) const {
            std::max(count_among(voters, known.everyone()), count_among(voters, known_.named)) ==
                voters.size();
   };
-  return voters.empty() || believes_any() || fits(known_.remembered) || fits(known_.recorded);
+  return voters.empty() || !keyring_ || knows_no_keepers() || fits(known_.remembered) ||
+         fits(known_.recorded);
 }
 
 bool MembershipCheck::is_created_with_two_known(const Membership& shown) const {
@@ -53,13 +53,48 @@ bool MembershipCheck::is_created_with_two_known(const Membership& shown) const {
                    count_among(shown.voters, known_.named)}) >= 2;
 }
 
-Result<Membership> MembershipCheck::believe(const io::Address& node, Membership shown) const {
+// KK5.
+Result<Membership> MembershipCheck::believe_by_count(const io::Address& node, Membership shown) {
+  if (shown.voters.size() < known_.keeper_count) {
+    return error(
+        Code::not_permitted,
+        "storage node {} says that the log is kept only at {}, and this node expects {} keepers. If "
+        "the cluster has {}, start this node with --keeper-count {}. If not, one of them is lying: see "
+        "docs/guide/security.md",
+        node, fmt::join(shown.voters, ", "), known_.keeper_count, shown.voters.size(), shown.voters.size());
+  }
+  if (is_signed(shown)) return shown;
+  // Any storage node can register further addresses, so those count only if the operator has named too few.
+  const size_t majority = known_.keeper_count / 2 + 1;
+  const Members& witnesses = known_.named.size() >= majority ? known_.named : seeds_;
+  if (includes(witnesses, node)) shown_by_[node] = shown;
+  size_t agreeing = 0;
+  for (const auto& [witness, other] : shown_by_) {
+    if (other.voters != shown.voters || other.incoming != shown.incoming) continue;
+    ++agreeing;
+    // The next writer will sign it. Leaving out a learner changes no quorum.
+    if (other.proposed != shown.proposed) shown.proposed.clear();
+    std::erase_if(shown.retired, [&](NodeId id) { return !other.is_retired(id); });
+  }
+  if (agreeing < majority) {
+    return error(
+        Code::not_permitted,
+        "storage node {} says that the log is kept at {}, and this node waits for {} of {} to say so. "
+        "If those are not the keepers, give --storage-nodes",
+        node, fmt::join(shown.voting_members(), ", "), majority, fmt::join(witnesses, ", "));
+  }
+  std::erase_if(shown.ids, [&](const auto& seat) { return !shown.contains(seat.first); });
+  return shown;
+}
+
+Result<Membership> MembershipCheck::believe(const io::Address& node, Membership shown) {
+  if (!keyring_ || (knows_no_keepers() && known_.keeper_count == 0)) return shown;  // KK4.
+  if (knows_no_keepers()) return believe_by_count(node, std::move(shown));
   // A replacement keeps the number of voters. But a cluster of one keeper may have been restored onto three,
   // and that keeper still has its signed membership.
   const bool is_suddenly_alone =
       shown.voters.size() == 1 && known_.remembered.voters.size() != 1 && known_.recorded.voters.size() != 1;
-  if (believes_any() || (!is_suddenly_alone && is_signed(shown)) || is_created_with_two_known(shown))
-    return shown;
+  if ((!is_suddenly_alone && is_signed(shown)) || is_created_with_two_known(shown)) return shown;
   const Membership& known = known_.remembered.voters.empty() ? known_.recorded : known_.remembered;
   if (!are_familiar(shown.voters) || !are_familiar(shown.incoming)) {
     return error(Code::not_permitted,

@@ -6,9 +6,13 @@
 //        believed if it has only voters that the asker knows, and as many.
 //   KK3. One that `--create` has made is also believed if the asker knows two of its voters, and all of them
 //        answer. If it were a lie, one of the two would show a later one.
-//   KK4. An asker that knows no keepers believes every membership. So does one without a secret.
+//   KK4. An asker without a secret believes every membership. So does one that knows no keepers, nor how many
+//        there are.
+//   KK5. One that knows only how many there are believes no membership with fewer. It believes one without a
+//        signature once a majority of that number have shown it, at addresses that it had beforehand.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,34 +31,41 @@ struct KnownKeepers {
   std::vector<TimelinePoint> durable_points;  // That the log has reached, in this history or in another.
   MembershipRecord* record = nullptr;         // It must outlive the writer.
   std::optional<Epoch> vacant_epoch;          // In which it has found no writer. None if it was appointed.
+  size_t keeper_count = 0;                    // KK5. Zero if the operator has not said.
+  std::vector<Recollection> recollections;    // Those that it has without asking anybody (RL6).
 };
 
 void sign(Membership& membership, ClusterId cluster, const std::optional<io::Keyring>& keyring);
 
 class MembershipCheck {
  public:
+  // `seeds` are where the asker looks for keepers before any of them has answered.
   explicit MembershipCheck(KnownKeepers known = {}, ClusterId cluster = {},
-                           std::optional<io::Keyring> keyring = {})
-      : known_(std::move(known)), cluster_(cluster), keyring_(std::move(keyring)) {}
+                           std::optional<io::Keyring> keyring = {}, Members seeds = {})
+      : known_(std::move(known)), cluster_(cluster), keyring_(std::move(keyring)), seeds_(std::move(seeds)) {}
 
   const KnownKeepers& known() const { return known_; }
   // What may be believed of the membership that `node` has shown. Fails as not permitted if nothing may.
-  Result<Membership> believe(const io::Address& node, Membership shown) const;
+  Result<Membership> believe(const io::Address& node, Membership shown);
+  // Whether no keeper can have made it up. Without a secret, nobody is suspected of that.
+  bool is_proven(const Membership& shown) const { return !keyring_ || is_signed(shown); }
   // KK3.
   bool needs_everyone(const Membership& believed) const {
     return believed.epoch == Epoch{} && !are_familiar(believed.voters);
   }
 
  private:
-  bool believes_any() const;
+  bool knows_no_keepers() const;
+  Result<Membership> believe_by_count(const io::Address& node, Membership shown);
   bool is_signed(const Membership& shown) const;
   bool are_familiar(const Members& voters) const;
-  bool fits_those_heard_of(const Membership& shown) const;
   bool is_created_with_two_known(const Membership& shown) const;
 
   const KnownKeepers known_;
   const ClusterId cluster_;
   const std::optional<io::Keyring> keyring_;
+  const Members seeds_;
+  std::map<io::Address, Membership> shown_by_;  // KK5.
 };
 
 }  // namespace spillway::log

@@ -9,6 +9,15 @@
 #include "base/check.h"
 
 namespace spillway::log {
+namespace {
+
+// So the fact is as durable as the timeline. One in 16 million other ids has such a mark too.
+TimelineId with_mark(uint64_t random_bits, uint64_t mark) {
+  constexpr uint64_t bits_of_mark = 0xFFFFFF;
+  return TimelineId{(random_bits & ~bits_of_mark) | mark};
+}
+
+}  // namespace
 
 bool Lineage::is_valid() const {
   return !timelines.empty() && timelines.size() <= max_timelines &&
@@ -56,11 +65,19 @@ Lineage Lineage::recent() const {
   return {history, {timelines.end() - count, timelines.end()}};
 }
 
-// So the fact is as durable as the timeline. One in 16 million other ids has the mark too, which is safe.
 TimelineId new_timeline(uint64_t random_bits, bool has_gone_back) {
-  constexpr uint64_t mark = 0xBAC0DE;
-  constexpr uint64_t bits_of_mark = 0xFFFFFF;
-  return TimelineId{has_gone_back ? (random_bits & ~bits_of_mark) | mark : random_bits};
+  return has_gone_back ? with_mark(random_bits, 0xBAC0DE) : TimelineId{random_bits};
+}
+
+TimelineId new_trusted_timeline(uint64_t random_bits) { return with_mark(random_bits, 0xA11D15); }
+
+std::vector<TimelineId> Lineage::overrides() const {
+  std::vector<TimelineId> marked;
+  for (const auto& [id, start] : timelines) {
+    if (id == new_timeline(raw(id), /*has_gone_back=*/true) || id == new_trusted_timeline(raw(id)))
+      marked.push_back(id);
+  }
+  return marked;
 }
 
 bool Lineage::has_gone_back_since(TimelineId timeline) const {

@@ -7,6 +7,8 @@
 //   LI3. Whatever is made from the log bears such a point, and is used only with a log that includes it.
 //   LI4. A timeline that has been forgotten cannot be told from another history's, and is taken for one.
 //   LI5. A timeline's id says whether its log was known to have gone back in time when it began.
+//   LI6. It also says whether the operator had vouched for every disk. Either makes it an override: whatever
+//        the log lacked then was given up on purpose.
 #pragma once
 
 #include <tuple>
@@ -21,6 +23,8 @@ enum class TimelineId : uint64_t {};
 
 // LI5.
 TimelineId new_timeline(uint64_t random_bits, bool has_gone_back);
+// LI6. For a log that is not known to have gone back.
+TimelineId new_trusted_timeline(uint64_t random_bits);
 
 struct TimelinePoint {
   TimelineId history{};  // See Lineage.
@@ -57,6 +61,8 @@ struct Lineage {
   Lsn end_of(TimelineId timeline) const;
   // LI5. Whether that holds for a later timeline, or for any if that one is not its own.
   bool has_gone_back_since(TimelineId timeline) const;
+  // LI6. Oldest first.
+  std::vector<TimelineId> overrides() const;
   // Whether the history has at most so many bytes before `end`, in however many timelines.
   bool has_begun_within(uint64_t bytes, Lsn end) const;
   // The index of the timeline that has the byte at `position`.

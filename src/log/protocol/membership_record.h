@@ -6,6 +6,7 @@
 //        back from memory, since what they remember may be old.
 //   MR3. It does so only once its marker is durable. So some voter of any proof has log of that epoch, or of
 //        a later one.
+//   MR4. A writer that the record shows to be on a fork stops, and leaves the record as it is (RL6).
 // Any task may call it.
 #pragma once
 
@@ -21,6 +22,10 @@ class MembershipRecord {
   struct Entry {
     Membership membership;  // It has no voters if nothing is recorded.
     int64_t revision = 0;
+    TimelinePoint durable;  // When it was written.
+    std::vector<TimelineId> overrides;
+
+    Recollection recollection() const { return {membership, durable, /*has_committed=*/true, overrides}; }
   };
 
   virtual ~MembershipRecord() = default;
@@ -32,7 +37,7 @@ class MembershipRecord {
   virtual std::vector<Recollection> recall() {
     const Result<Entry> entry = read();
     if (!entry.ok()) return {};
-    return {{.keepers = entry->membership, .has_committed = true}};
+    return {entry->recollection()};
   }
 };
 

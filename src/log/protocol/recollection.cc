@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
+#include "log/protocol/keeper_id.h"
 #include "log/protocol/messages.h"
 
 namespace spillway::log {
@@ -17,6 +20,29 @@ bool has_missed_a_replacement(const Membership& shown, const Membership& known) 
 }
 
 bool has_lost_log(const Ballot* ballot) { return ballot->report.standing == Standing::incomplete; }
+
+bool has_a_voter_among(const Membership& membership, std::span<const NodeId> ids) {
+  return std::ranges::any_of(membership.voters, [&](const io::Address& seat) {
+    return std::ranges::count(ids, membership.id_at(seat)) > 0;
+  });
+}
+
+// The latest retirement may have reached no majority, and a later writer may then have undone it (AC6). A
+// further step is taken only once it is committed (MB2).
+std::span<const NodeId> retired_for_good(const Membership& membership) {
+  const std::span<const NodeId> retired = membership.retired;
+  return retired.empty() || membership.is_changing() ? retired : retired.first(retired.size() - 1);
+}
+
+// A log that is created or restored anew shares no directory with the one before.
+bool share_a_directory(const Membership& known, const Membership& members) {
+  const auto is_a_member = [&](NodeId id) {
+    return std::ranges::any_of(members.ids | std::views::values,
+                               [&](NodeId own) { return own == id || are_of_one_creation(own, id); });
+  };
+  return std::ranges::any_of(known.ids | std::views::values, is_a_member) ||
+         std::ranges::any_of(known.retired, is_a_member);
+}
 
 }  // namespace
 
@@ -50,6 +76,22 @@ std::string Recollection::find_what_they_lack(const Membership& shown,
   if (std::ranges::none_of(ballots, [&](const Ballot* one) { return one->holds(durable); }))
     return fmt::format("the log has reached position {}", durable.position);
   return {};
+}
+
+std::string Recollection::find_fork(const Membership& members, const Lineage& lineage) const {
+  const std::vector<TimelineId> own = lineage.overrides();
+  if (!own.empty() && std::ranges::count(overrides, own.back()) == 0) return {};
+  if (has_a_voter_among(members, retired_for_good(keepers)))
+    return fmt::format("the log has moved to {}", fmt::join(keepers.voting_members(), ", "));
+  // If that log has parted from this one, it is the fork.
+  if (has_a_voter_among(keepers, members.retired)) return {};
+  const bool is_this_history = (durable.history != TimelineId{} && durable.history == lineage.history) ||
+                               share_a_directory(keepers, members);
+  // A point on a timeline that has been forgotten was not abandoned.
+  if (!is_this_history || durable.position <= lineage.timelines.front().start || lineage.includes(durable))
+    return {};
+  return fmt::format("the log has reached position {} at {}", durable.position,
+                     fmt::join(keepers.voting_members(), ", "));
 }
 
 }  // namespace spillway::log

@@ -8,10 +8,14 @@
 //        That is one more recollection. It can forbid an election, and never answers another one.
 //   RL5. So may one that lags, or an old copy, and neither knows of a loss. So a keeper stores, in the same
 //        write as the epoch, how far the writer has called the log durable. That is a recollection too.
+//   RL6. One that is heard too late to forbid an election counts all the same. Nobody leads on a log that it
+//        shows to be a fork, and nobody overwrites it with that log's membership. No epoch excuses a fork,
+//        since former keepers count their own. Only an override that the recollection lacks does (LI6).
 #pragma once
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "log/protocol/lineage.h"
 #include "log/protocol/membership.h"
@@ -28,10 +32,13 @@ struct Recollection {
   TimelinePoint durable;  // The log was durable up to here.
   // The marker of that epoch was durable. A standby cannot know: it only sees that keepers adopt an epoch.
   bool has_committed = false;
+  std::vector<TimelineId> overrides;  // Of the lineage that `durable` is in.
 
   // For people: what shows that all these voters are behind. Empty if nothing does. `shown` is the newest
   // membership among them.
   std::string find_what_they_lack(const Membership& shown, std::span<const Ballot* const> ballots) const;
+  // RL6. For people: what shows that the log of these keepers went on from an old copy. Empty if nothing does.
+  std::string find_fork(const Membership& members, const Lineage& lineage) const;
 
   bool operator==(const Recollection&) const = default;
 };

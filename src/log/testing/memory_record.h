@@ -17,7 +17,8 @@ struct MemoryRecord final : MembershipRecord {
   Status write(const Entry& written) override {
     RETURN_IF_ERROR(travel());
     if (written.revision != entry.revision) return error(Code::conflict, "the record has changed");
-    entry = {written.membership, entry.revision + 1};
+    entry = written;
+    ++entry.revision;
     return travel();
   }
 

@@ -21,7 +21,8 @@ class Campaign {
       : environment_(environment),
         options_(options),
         election_(id, options.nodes,
-                  MembershipCheck(options.known_keepers, options.cluster, environment.credentials().keyring),
+                  MembershipCheck(options.known_keepers, options.cluster, environment.credentials().keyring,
+                                  options.nodes),
                   earlier_ids),
         tasks_(environment) {
     if (MembershipRecord* record = options.known_keepers.record)

@@ -159,10 +159,17 @@ Status Replicator::update_record(MembershipRecord& record) {
   RETURN_IF_ERROR(found.status());
   const io::Instant now = io::now();
   if (!is_settled_ || now >= tracker_.lease_end()) return {};  // MR2.
+  // Not without the lease, since a successor's new timeline looks like a fork too.
+  if (const std::string fork = found->recollection().find_fork(tracker_.membership(), lineage());
+      !fork.empty()) {
+    stop(fork + ", and this writer's log lacks that");  // MR4.
+    return {};
+  }
   Membership due = tracker_.record_due(now);
   if (found->membership == due && tracker_.recorded() == due) return {};
   tracker_.set_recorded({});
-  RETURN_IF_ERROR(record.write({due, found->revision}));
+  RETURN_IF_ERROR(
+      record.write({due, found->revision, lineage().point_at(tracker_.durable()), lineage().overrides()}));
   tracker_.set_recorded(std::move(due));
   return {};
 }
@@ -243,10 +250,12 @@ void Replicator::on_other_history(const io::Address& keeper) {
   if (tracker_.membership().majority(is_stranger)) stop_as_left_over();
 }
 
-void Replicator::stop_as_left_over() {
+void Replicator::stop_as_left_over() { stop("the storage nodes hold another history than this writer's"); }
+
+void Replicator::stop(const std::string& reason) {
   if (fenced_.is_set()) return;
-  spdlog::warn("the storage nodes have been given another history, so this writer stops");
-  tail_.fail(error(Code::fenced, "the storage nodes hold another history than this writer's"));
+  spdlog::warn("this writer stops: {}", reason);
+  tail_.fail(error(Code::fenced, "{}", reason));
   fenced_.set();
   reported_.notify();
 }

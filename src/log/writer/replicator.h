@@ -74,6 +74,7 @@ class Replicator {
   Status on_report(const io::Address& keeper, const Report& report);
   void on_other_history(const io::Address& keeper);
   void stop_as_left_over();
+  void stop(const std::string& reason);
   void on_durable(io::Instant now);
   void watch_lease(io::Instant now);
   void update_space_limit(io::Instant now);

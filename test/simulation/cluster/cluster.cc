@@ -169,6 +169,7 @@ NodeMachine& Cluster::add_database_node() {
         {.directory = directory,
          .local_cache_bytes = setup_.local_cache_bytes,
          .storage_nodes = keepers,
+         .keeper_count = setup_.keepers,
          .clients = {.listen = {"127.0.0.1", client_port}},
          .log_tail_bytes = setup_.log_tail_bytes,
          .limits = setup_.limits,
