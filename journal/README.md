@@ -58,6 +58,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What if a backup server is lost?](losing-a-backup-server.md) | Each shard can be on two, and the next backup is whole again |
 - [Proof before destroying a backup](proof-before-destroying.md)
 - [Records only forbid](records-only-forbid.md)
+- [Late evidence counts too](late-evidence.md)
 - [Do our TLS records follow RFC 8446?](tls-records-review.md)
 
 ## The pool and the memory nodes

@@ -38,6 +38,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [With a round trip of 0.2 s to the keepers, a primary served but no standby ever took over](log-no-takeover-on-a-long-link.md) |
 |  | [`--trust-disk` did not count while etcd's first member was down](log-first-member-of-etcd-down.md) |
 |  | [Former keepers elected a primary although etcd knew better](log-former-keepers-beside-a-sound-etcd.md) |
+|  | [A primary of former keepers went on after the present ones were back](log-fork-went-on.md) |
 |  | [Old copies of most keepers elected a primary without a word](log-old-copies-elected.md) |
 |  | [An old record in etcd confirmed former keepers](log-old-record-confirmed-former-keepers.md) |
 |  | [`--trust-disk` counted a second time](log-trust-disk-counted-twice.md) |
@@ -543,6 +544,9 @@ among the [known issues](../../docs/known-issues.md).
 |  | [True users and orders stopped counting, in four rare ways](users-hidden-by-late-floors.md) |
 |  | [One storage node made up a user, by claiming to be the only keeper](security-lone-keeper.md) |
 |  | [One storage node chose who votes, and so took the log back](security-keeper-chose-the-voters.md) |
+|  | [A database node that remembered no keepers believed any](security-node-without-memory.md) |
+|  | [A database node without a password let everybody in](security-node-without-a-password.md) |
+|  | [`status` believed whoever answered at a monitoring port](security-status-believed-http.md) |
 |  | [Former keepers elected a primary while the present ones objected](log-former-keepers-elected.md) |
 |  | [A primary that thawed admitted former keepers](log-thawed-among-former-keepers.md) |
 |  | [After a rollback and a second upgrade, no primary started](roster-keepers-from-before-a-rollback.md) |
