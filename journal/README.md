@@ -97,6 +97,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How are millions of row locks kept?](locks-in-the-write-set.md) | In the spilled write set, so no table is ever locked instead |
 | [How much log may bulk work write beside payments?](bulk-log-beside-payments.md) | Little ahead of them, and never the last of the room |
 | [When are locks released?](early-lock-release.md) | Before the commit is durable; replies wait instead |
+| [Who may know that a transaction has ended?](snapshot-floor.md) | Anybody, since a look at others raises a floor under all snapshots |
 | [How is SERIALIZABLE checked?](serializable.md) | At commit, against what has changed since the snapshot |
 | [Must a commit have the leaves that it changes?](blind-writes.md) | No: it logs what it knows, and a reader rolls the copy forward |
 | [What keeps ledgers of single payments from four times PostgreSQL?](single-payments.md) | Mostly the client and the kernel. Indexed rows now commit the short way |

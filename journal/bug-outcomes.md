@@ -285,7 +285,7 @@ An open bug's name in quotes is that of its expected failure, and [the known iss
 | failing-5 | Fixed: [After the upgrade, old rows broke a valid CHECK with `to_date` or `to_timestamp`](bugs/repair-to-date-was-not-in-doubt.md) |
 | failing-7 | Fixed: [Expiry failed where no empty file fitted](bugs/backup-expiry-without-room-for-a-mark.md) |
 | failing-8 | Fixed: [A command died of its own progress line](bugs/backup-output-on-a-full-disk.md) |
-| drivers-6 | Fixed: [Who had waited for a lock missed the holder's commit in its next transaction](bugs/txn-lock-as-a-barrier.md). Open in part: "a row as a barrier" |
+| drivers-6 | Fixed: [Who had waited for a lock missed the holder's commit in its next transaction](bugs/txn-lock-as-a-barrier.md). The rest by [the snapshot floor](snapshot-floor.md) |
 | failing-6, failing-10 | Fixed: [A backup that was named by a link lost its base or its log](bugs/backup-named-by-a-link.md). Open, no test: a link out of a backup server's directory |
 | turns-1 to turns-5 | Fixed: [A STABLE function lost a partition in mid-statement](bugs/sql-stable-function-lost-a-partition.md); [TRUNCATE left rows that its transaction still saw](bugs/sql-truncate-beside-a-leaving-partition.md); [A child that was renumbered before its cascade counted as an orphan](bugs/sql-child-renumbered-before-its-cascade.md); [A cascade to a temporary table took the snapshot before LOCK](bugs/sql-snapshot-before-lock.md); [An upsert failed over a key that it did not need](bugs/sql-upsert-computed-an-unused-key.md) |
 | definitions-1 to definitions-8 | Fixed: [An unchecked element counted as being of its domain](bugs/sql-unchecked-elements.md); [ADD COLUMN broke a table with a stored cast of a ROW](bugs/sql-stored-row-was-too-short.md); [A column captured the name of a whole row](bugs/sql-column-captured-a-whole-row.md); [After ALTER TYPE, EXTRACT read the old type](bugs/sql-extract-kept-the-old-type.md); [Expired values held up the upgrade](bugs/repair-expired-values-held-up-the-upgrade.md). Open: "an old check that cannot be judged", "a label renamed after RETURN NEXT" |

@@ -6,6 +6,9 @@
 //       After conflict or deadlock, roll back and try again.
 //   X4. No call returns anything that a crash could take back, or that a deposed primary made
 //       stale, unless Confirmation::deferred moves that wait to confirm().
+//   X5. Whoever learns that a transaction has ended, from a lock that is granted or refused or from a report,
+//       finds its commit in every snapshot that any Transaction takes afterwards. With
+//       Confirmation::deferred, that holds for the other objects once confirm() has succeeded.
 #pragma once
 
 #include <chrono>
@@ -30,6 +33,7 @@ class Database;
 namespace txn {
 class ReadReplica;
 class Session;
+struct Housekeeping;
 struct Outbox;
 }  // namespace txn
 
@@ -137,8 +141,12 @@ class Transaction {
   // the last version up to its visible_position(), asked after it has its locks, and calls depend_on() for
   // it.
   Status commit_version(const std::function<void(LogPosition)>& on_placed);
-  // Where a new snapshot would be. That is durable, unless this object has locked or seen something later.
+  // Where a new snapshot would be. That need not be durable yet.
   LogPosition visible_position() const;
+  LogPosition durable_position() const;
+  // For an open transaction that learns of others from state which the caller keeps, such as a list of
+  // sessions. X5 then holds for that too. It never waits.
+  void observe_others();
   // Counts the log up to there as seen.
   void depend_on(LogPosition position);
   void rollback();  // Does nothing if no transaction is open.
@@ -215,9 +223,10 @@ class Transaction {
   // A mark on a row that this transaction has locked. It lasts as long as the lock, and means nothing to the
   // engine. For one row, these two calls take turns as if under a mutex.
   void mark_lock(TreeId tree, Bytes key);
-  // Whether the row's holder has marked it. Millions of marks, or those that memory has no room for, stand
-  // for all its rows.
-  Result<bool> is_lock_marked(TreeId tree, Bytes key);
+  // Whether the row's holder has marked it. That is not known if the holder has made millions of marks, or
+  // more than memory has room for. A caller that would wait for a marked row then gets true, and any other a
+  // conflict.
+  Result<bool> is_lock_marked(TreeId tree, Bytes key, LockWait wait = LockWait::wait);
 
   // Locks the whole tree exclusively and reads its latest rows, whatever the isolation level. It is
   // for work that must miss no committed row, such as building an index.
@@ -341,6 +350,7 @@ class Transaction {
 
  private:
   friend class txn::ReadReplica;
+  friend struct txn::Housekeeping;
   friend struct txn::Outbox;
 
   std::unique_ptr<txn::Session> session_;

@@ -308,6 +308,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The order of a queue alone made a deadlock](txn-cycle-of-queue-order.md) |
 |  | [A fold failed a serializable reader](txn-fold-beside-a-serializable-reader.md) |
 |  | [Who had waited for a lock missed the holder's commit in its next transaction](txn-lock-as-a-barrier.md) |
+|  | [An exporter that went by pg_locks or xact_start skipped rows for good](txn-exporter-skipped-rows.md) |
+|  | [SKIP LOCKED skipped rows that nobody had locked against it](txn-overflow-taken-for-a-lock.md) |
 |  | [A child got 40001 when its parent got another primary key](txn-parent-with-another-primary-key.md) |
 |  | [Two holders of LOCK IN SHARE MODE excluded each other](txn-two-holders-of-share.md) |
 |  | [ALTER TYPE with a volatile USING held the table from the start](schema-volatile-using-held-the-table.md) |

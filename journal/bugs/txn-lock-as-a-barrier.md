@@ -1,5 +1,7 @@
 # Who had waited for a lock missed the holder's commit in its next transaction
 
+[The snapshot floor](../snapshot-floor.md) has since replaced this fix, and closed what it left.
+
 ## How it showed
 
 An independent test of the drivers took a lock for a moment, to wait for the writers under way, and then read. Without any fault, it missed up to 185 of 200 commits. PostgreSQL missed none.
@@ -14,13 +16,13 @@ A transaction that has locked, and ends without a place in the log, depends on t
 
 ## What is left
 
-A row's lock is granted at once if its last holder did not change the row. Until the taker commits, and after its ROLLBACK, only the same connection is sure to see that holder's commit. (a row as a barrier)
+A row's lock is granted at once if its last holder did not change the row. Until the taker commits, and after its ROLLBACK, only the same connection is sure to see that holder's commit.
 Waiting for the log's end would cost a payment one round of the log for each statement that locks, and a released lock leaves no position behind that could be awaited instead.
 A ROLLBACK cannot wait either, since it must work during an outage.
 
 ## Tests
 
-`Confirmation.WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction`, `Confirmation.WhoHasLockedATableSeesTheLastHoldersCommitOnAnotherConnection` and `test/sql/test_locks_as_barriers.py`.
+`Confirmation.WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction`, `src/pgwire/queries/ended_transactions_test.cc` and `test/sql/test_locks_as_barriers.py`.
 
 ## Cost
 

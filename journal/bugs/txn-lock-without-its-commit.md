@@ -1,5 +1,7 @@
 # Whoever had waited for a table's lock read from before the holder's commit
 
+[The snapshot floor](../snapshot-floor.md) has since replaced most of this fix.
+
 ## How it showed
 
 Found by an independent test that recorded clients under faults. One transaction closed a day and locked a table. Of 80 reads that waited for the lock, 75 saw the old day.
@@ -18,7 +20,7 @@ Two ways were rejected. Counting every lock would make all reads wait for the lo
 
 ## Tests
 
-`EarlyRelease.WhoeverGetsAConflictingLockSeesTheCommitAndNobodyElseWaits` tries all pairs of modes. Also the test after it, and `test/clients/test_locks_carry_commits.py`.
+`EarlyRelease.WhoeverGetsALockSeesTheCommitExceptAReaderWhomItDidNotKeepOut` tries all pairs of modes. Also the test after it, and `test/clients/test_locks_carry_commits.py`.
 
 ## Cost
 

@@ -69,10 +69,8 @@ Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
     context_.gate().note_refused_commit();
   } else if (*placed != no_lsn) {
     context_.gate().note_commit(*placed, begun_at);
-    context_.note_commit();
     engine.counters().commits.add();
   }
-  if (placed.ok()) note_commit_on_locks(*placed);
   if (placed.ok() && on_placed) (*on_placed)(*placed);
   committer_.forget_dropped_trees();
   rollback();
@@ -87,15 +85,6 @@ Status Session::commit(std::optional<absl::FunctionRef<void(Lsn)>> on_placed) {
   }
   committer_.yield_to_builds();
   return placed.status();
-}
-
-// One that has written nothing passes on what it could see, since it may have waited for a writer itself.
-void Session::note_commit_on_locks(Lsn position) {
-  for (const TreeHold& hold : context_.locker().trees) {
-    if (hold.mode < TreeMode::alter) continue;
-    if (position == no_lsn) position = reader_.new_snapshot(context_.tail().durable());
-    hold.lock->note_commit(hold.mode, position);
-  }
 }
 
 void Session::publish_on_altered_trees(Lsn position) {

@@ -1,8 +1,7 @@
 // Session is the inside of a Transaction object: one transaction after another, from beginning to end.
 //   S1. Locks are released as soon as the commit has its place in the log. That is safe because
 //       whoever sees its rows then depends on it, and their Gate waits for that (R5).
-//   S2. Whoever gets such a lock next sees that commit in all later snapshots, whether it has waited or not.
-//       A strong lock on a tree carries its position. After any other, snapshots are at the end of the log.
+//       Whoever only finds the locks gone is looked after by G8 in engine/gate.h.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -68,7 +67,6 @@ class Session {
   Status grow_large();
   Status spill();
   Result<Lsn> place(Committer::Locks locks);
-  void note_commit_on_locks(Lsn position);  // S2.
   Result<std::vector<Mark>::iterator> find(Savepoint savepoint);
 
   Context context_;

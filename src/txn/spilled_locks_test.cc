@@ -185,5 +185,26 @@ TEST_F(ManyLocks, ASnapshotWriterThatWaitedGetsAConflict) {
   });
 }
 
+TEST_F(ManyLocks, AMarkThatIsNotKnownIsGuessedOnlyForThoseWhoWait) {
+  tell([&](Client& bulk, Client& other) {
+    const auto is_marked = [&](uint64_t number, LockWait wait) {
+      return other.is_lock_marked(first_tree, key_of(number), wait);
+    };
+    update(bulk, 0, end / 2);
+    bulk.mark_lock(first_tree, key_of(end / 2 - 2));
+    update(bulk, end / 2, end);
+    const Savepoint before = must(bulk.savepoint());
+    for (uint64_t number = 0; number <= 2'000'000; ++number) bulk.mark_lock(first_tree, bytes_of(number));
+
+    EXPECT_TRUE(must(is_marked(end / 2 - 2, LockWait::skip)));
+    EXPECT_FALSE(must(is_marked(end / 2 - 3, LockWait::skip)));  // It is not even locked.
+    EXPECT_TRUE(must(is_marked(end / 2 - 4, LockWait::wait)));
+    EXPECT_CODE(is_marked(end / 2 - 4, LockWait::skip), Code::conflict);
+    EXPECT_CODE(is_marked(end / 2 - 4, LockWait::no_wait), Code::conflict);
+    ASSERT_OK(bulk.rollback_to(before));
+    EXPECT_FALSE(must(is_marked(end / 2 - 4, LockWait::skip)));
+  });
+}
+
 }  // namespace
 }  // namespace spillway::txn

@@ -70,8 +70,9 @@ class DatabaseRole final : public Role {
                     [this](const ControlRequest& request) { return carry_out(request); });
     });
     control_->serve_on(io::worker_index(), io::Service::read_barrier, [this](io::Channel& channel) {
-      answer_barriers(channel, ++barrier_channels_,
-                      [this] { return primary_ ? &primary_->engine() : nullptr; });
+      if (!primary_) return;
+      sql::Engine& engine = primary_->engine();
+      primary_->run_while_leading([&] { answer_barriers(channel, ++barrier_channels_, engine); });
     });
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
     if (settings.adopts_users) tasks_.spawn([this] { await_word_to_adopt_users(); });

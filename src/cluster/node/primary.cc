@@ -89,10 +89,15 @@ Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_pt
 // outlives that task, and does not touch the primary once it has started it.
 Result<std::string> Primary::carry_out(const ControlRequest& request) {
   Result<std::string> outcome = Status(Code::cancelled, "cancelled");
+  run_while_leading([&] { outcome = execute(request); });
+  return outcome;
+}
+
+void Primary::run_while_leading(absl::FunctionRef<void()> job) {
   io::TaskGroup work(environment_);
   io::Wakeup finished;
   tasks_.spawn([&] {
-    work.spawn([&] { outcome = execute(request); }, io::StackSize::large);
+    work.spawn([&] { job(); }, io::StackSize::large);
     work.join();
     finished.wake();
   });
@@ -102,7 +107,6 @@ Result<std::string> Primary::carry_out(const ControlRequest& request) {
     // Unbounded: the work has been cancelled, and it touches no disk that it cannot leave behind.
     finished.wait_ignoring_cancellation();
   }
-  return outcome;
 }
 
 Result<std::string> Primary::execute(const ControlRequest& request) {

@@ -2,6 +2,8 @@
 // Only tasks of the worker that made it may call it.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <bitset>
 #include <functional>
@@ -51,6 +53,8 @@ class Primary {
 
   // Fails if the primary is destroyed first.
   Result<std::string> carry_out(const ControlRequest& request);
+  // The primary outlives the job, which is cancelled if it is destroyed meanwhile.
+  void run_while_leading(absl::FunctionRef<void()> job);
 
   NodeStatus status() const;
   void report(MetricsVisitor& visitor) const;

@@ -13,25 +13,23 @@ constexpr size_t most_attached_bytes = 512 * KiB;
 
 }  // namespace
 
-void answer_barriers(io::Channel& channel, uint64_t caller, const std::function<sql::Engine*()>& engine) {
-  if (engine() == nullptr) return;
-  const Epoch epoch = engine()->database().epoch();
-  const log::TimelineId timeline = txn::DatabaseParts::lineage_of(engine()->database()).current();
+void answer_barriers(io::Channel& channel, uint64_t caller, sql::Engine& primary) {
+  const log::TimelineId timeline = txn::DatabaseParts::lineage_of(primary.database()).current();
+  txn::Engine& transactions = txn::DatabaseParts::engine_of(primary.database());
+  log::Tail& tail = transactions.tail();
   std::string redo;
   while (true) {
     const Result<io::Message> message = channel.receive(io::after(life_of_a_horizon));
-    const sql::Engine* const primary = engine();
     if (!message.ok() || message->payload.size() != sizeof(BarrierQuestion)) return;
-    if (primary == nullptr || primary->database().epoch() != epoch) return;
     const auto question = load<BarrierQuestion>(message->payload.data());
 
-    txn::Engine& transactions = txn::DatabaseParts::engine_of(primary->database());
-    const log::Tail& tail = transactions.tail();
     transactions.store().keep_for_standby(caller, question.horizon, io::after(life_of_a_horizon));
+    if (!tail.wait_durable(transactions.snapshot_floor(), io::after(time_for_a_question)).ok())
+      return;  // BP3.
     const sql::HeadCounter least_head =
-        primary->seal().least_head();  // First, so that it lies before the end.
+        primary.seal().least_head();  // First, so that it lies before the end.
     const BarrierAnswer answer{timeline, tail.durable(), least_head};
-    if (!primary->database().holds_lease() || !tail.failure().ok()) return;  // BP1.
+    if (!primary.database().holds_lease() || !tail.failure().ok()) return;  // BP1.
 
     const uint64_t missing_bytes = answer.durable - std::min(question.applied, answer.durable);
     redo.resize(missing_bytes <= most_attached_bytes ? missing_bytes : 0);

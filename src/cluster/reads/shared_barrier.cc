@@ -14,7 +14,6 @@ using namespace std::chrono_literals;
 
 // It outlasts a failover, and a client still hears within five seconds.
 constexpr io::Duration patience_of_a_read = 3900ms;
-constexpr io::Duration time_for_a_question = 1s;
 constexpr io::Duration pause_after_no_answer = 20ms;
 // Finding the horizon takes a look at every session. An old one only keeps dropped trees a little longer.
 constexpr io::Duration time_between_horizons = 250ms;

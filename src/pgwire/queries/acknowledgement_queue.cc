@@ -18,7 +18,7 @@ void AcknowledgementQueue::run(Database& database) {
     }
     waiter.depend_on(waiting_.first()->position_);
     if (waiter.confirm().ok()) {
-      durable = waiter.visible_position();
+      durable = waiter.durable_position();
       continue;
     }
     while (Entry* const entry = waiting_.first()) {  // AQ2.

@@ -187,21 +187,6 @@ TEST(Confirmation, ARefusedDeallocateKeepsAStatementOfTheProtocol) {
   }
 }
 
-TEST(Confirmation, WhoHasLockedATableSeesTheLastHoldersCommitOnAnotherConnection) {
-  for (const char* mode : {"SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE"}) {
-    with_table([&](TestServer& server, TestClient& writer) {
-      TestClient locker = server.log_in();
-      TestClient reader = server.log_in();
-      server.database.storage().pause();
-      EXPECT_EQ(writer.query("UPDATE t SET n = 7"), "silence");
-      EXPECT_EQ(locker.query(fmt::format("BEGIN; LOCK t IN {} MODE", mode)), "silence");
-      server.database.storage().resume();
-      EXPECT_EQ(locker.replies(), "C(BEGIN) C(LOCK TABLE) Z(T)");
-      EXPECT_EQ(reader.query("SELECT n FROM t"), "T D(7) C(SELECT 1) Z(I)");
-    });
-  }
-}
-
 TEST(Confirmation, WhoHasHadALockSeesTheLastHoldersCommitInItsNextTransaction) {
   for (const char* lock : {"SELECT pg_advisory_xact_lock(1)", "LOCK t IN SHARE MODE",
                            "SELECT FROM mutex WHERE id = 1 FOR UPDATE"}) {

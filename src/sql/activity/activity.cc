@@ -7,6 +7,7 @@
 #include "base/memory_account.h"
 #include "sql/activity/registry.h"
 #include "sql/types/utf8.h"
+#include "txn/api/housekeeping.h"
 
 namespace spillway::sql {
 namespace {
@@ -14,9 +15,10 @@ namespace {
 // Enough for the session to send its last message, unless its client has stopped reading.
 constexpr io::Duration time_for_farewell = std::chrono::seconds(1);
 
-std::optional<io::WallTime> time_if_set(const std::atomic<io::WallTime>& time) {
-  const io::WallTime value = time.load(std::memory_order_relaxed);
-  return value == io::WallTime() ? std::nullopt : std::optional(value);
+template <typename Time>
+std::optional<Time> time_if_set(const std::atomic<Time>& time) {
+  const Time value = time.load(std::memory_order_acquire);
+  return value == Time() ? std::nullopt : std::optional(value);
 }
 
 // Another thread may have read `now` before the start.
@@ -107,8 +109,9 @@ void Activity::advance_clocks() {
   is_time_derived_ = true;
 }
 
-void Activity::begin_transaction() {
-  transaction_start_.store(statement_start_.load(std::memory_order_relaxed), std::memory_order_relaxed);
+// Whoever sees the new start must also see that the last commit has its place in the log.
+void Activity::begin_transaction(int64_t start) {
+  transaction_start_.store(start, std::memory_order_release);
   transaction_began_.store(pipeline_instant_, std::memory_order_relaxed);
 }
 
@@ -166,7 +169,7 @@ void Activity::become_idle(ActivityState state) {
   if (state_.load(std::memory_order_relaxed) == state) return;
   // A block that has failed after a savepoint still holds its earlier locks.
   if (state == ActivityState::idle || !transaction_.is_open()) {
-    transaction_start_.store({}, std::memory_order_relaxed);
+    transaction_start_.store(0, std::memory_order_release);
     transaction_began_.store(io::Instant::max(), std::memory_order_relaxed);
   }
   state_began_.store(io::recent_time(), std::memory_order_relaxed);
@@ -211,9 +214,12 @@ std::optional<io::Instant> Activity::transaction_began() const {
   return began == io::Instant::max() ? std::nullopt : std::optional(began);
 }
 
+LockReport Activity::locks() const { return txn::Housekeeping::locks_of(transaction_); }
+
 std::vector<int32_t> Activity::blockers() const {
   std::vector<int32_t> ids;
-  for (const TransactionTag tag : transaction_.blockers()) ids.push_back(static_cast<int32_t>(tag));
+  for (const TransactionTag tag : txn::Housekeeping::blockers_of(transaction_))
+    ids.push_back(static_cast<int32_t>(tag));
   return ids;
 }
 

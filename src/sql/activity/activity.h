@@ -44,7 +44,7 @@ struct ActivityReport {
   std::string application_name;
   std::optional<io::Address> client;
   io::WallTime session_start;
-  std::optional<io::WallTime> transaction_start;
+  std::optional<int64_t> transaction_start;  // As a timestamptz.
   std::optional<io::WallTime> statement_start;
   io::WallTime state_change;
   io::Duration time_in_state{};
@@ -75,7 +75,11 @@ class Activity {
 
   // ---- For the session's own task
 
-  ActivityRegistry& registry() const { return registry_; }
+  // A statement's only way to other sessions, so that it counts as a look at their transactions.
+  ActivityRegistry& registry() const {
+    transaction_.observe_others();
+    return registry_;
+  }
   const std::string& database() const { return database_; }
   void set_database_oid(DatabaseOid oid) { database_oid_ = oid; }  // By the session, as it logs in.
   void show_query(std::string_view text);
@@ -92,8 +96,8 @@ class Activity {
   void show_settings();
   void show_query_id(QueryId id) { query_id_.store(id, std::memory_order_relaxed); }
   void show_wait(WaitEvent wait) { wait_.store(wait, std::memory_order_relaxed); }
-  // With the statement that has just begun.
-  void begin_transaction();
+  // With the statement that has just begun. `start` is the transaction's now(), which may be earlier.
+  void begin_transaction(int64_t start);
   // Gives the time. Within a pipeline, a statement begins when the one before it ended, which halves the
   // readings of the clock. Whatever else may take time between two statements calls note_pause().
   io::WallTime begin_statement();
@@ -121,7 +125,7 @@ class Activity {
   // Zero unless a statement is running.
   io::Duration active_for(io::Instant now) const;
   std::optional<io::Instant> transaction_began() const;
-  LockReport locks() const { return transaction_.locks(); }
+  LockReport locks() const;
   // Their backend ids. Zero stands for work of the database's own.
   std::vector<int32_t> blockers() const;
 
@@ -153,7 +157,7 @@ class Activity {
   bool is_time_derived_ = false;  // pipeline_time_ was not read from the wall clock.
   mutable Latch latch_;  // Guards query_, application_name_, and the life of what lent_query_ points to.
   std::atomic<QueryId> query_id_{};
-  std::atomic<io::WallTime> transaction_start_{};
+  std::atomic<int64_t> transaction_start_ = 0;  // Zero outside of one.
   std::atomic<io::WallTime> statement_start_{};
   std::atomic<io::WallTime> state_change_;
   io::WallTime pipeline_time_;  // Zero if the clock must be read.

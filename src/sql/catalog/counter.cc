@@ -7,6 +7,7 @@
 #include "spillway/transaction.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
+#include "txn/api/housekeeping.h"
 
 namespace spillway::sql {
 namespace {
@@ -136,6 +137,7 @@ void Counter::inherit_draws(Counter& old) {
 Status Counter::store(CounterPosition after_crash, Commit commit) {
   if (is_temporary(id_)) return {};
   Transaction transaction(database_);
+  txn::Housekeeping::never_observe(transaction);
   RETURN_IF_ERROR(transaction.begin({.isolation = Isolation::read_committed}));
   const Status written =
       transaction.put(first_tree, record_key(RecordKind::counter, id_), encode_counter(after_crash));

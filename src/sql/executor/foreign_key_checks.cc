@@ -333,9 +333,10 @@ bool ForeignKeyChecks::lock_parent(const Reference& reference, Bytes parent_key,
     or_fail(transaction_.lock(reference.parent.new_children, LockMode::write));
   }
   const auto await_removers = [&](Bytes key) {
-    while (RowShares::Holder holder = shares_.try_acquire(reference.parent, key, RowLockMode::key_share)) {
+    while (RowShares::Conflict conflict =
+               shares_.try_acquire(reference.parent, key, RowLockMode::key_share)) {
       if (!before_wait) before_wait = latest();
-      shares_.await(std::move(holder));
+      shares_.await(std::move(conflict.holder));
     }
   };
   const auto find = [&] { return or_fail(latest().get(reference.parent_index.tree, parent_key, found_)); };

@@ -16,19 +16,23 @@ namespace {
 // So many are searched one by one, and only further ones are in the hash set.
 constexpr size_t unhashed_holds = 4;
 
-// RS4. A hash set takes five bytes for a slot, and is between half full and nearly full. A Listing takes
-// eight.
+// RS4. A hash set takes six bytes for a slot, and is between half full and nearly full. A Listing takes
+// eight. This is roughly their sum.
 constexpr size_t listed_row_bytes = 16;
 constexpr size_t max_listed_bytes = 96 * MiB;
 
-uint32_t listed_form(uint64_t row) { return static_cast<uint32_t>(row >> 32); }
+std::array<char, 5> listed_form(uint64_t row) {
+  const uint64_t highest = row >> 24;
+  return load<std::array<char, 5>>(bytes_of(highest).data());
+}
 
 bool is_remover(RowLockMode mode) { return mode == RowLockMode::update; }
 
 }  // namespace
 
-bool RowShareTable::Hold::covers(uint64_t other) const {
-  return is_for_many ? !rows || rows->contains(listed_form(other)) : row == other;
+RowShareTable::Cover RowShareTable::Hold::covers(uint64_t other) const {
+  if (is_for_many ? rows->contains(listed_form(other)) : row == other) return Cover::yes;
+  return has_overflowed ? Cover::perhaps : Cover::no;
 }
 
 RowShares::RowShares(Workspace& workspace, Transaction& transaction)
@@ -36,7 +40,8 @@ RowShares::RowShares(Workspace& workspace, Transaction& transaction)
 
 RowShares::~RowShares() { keep_first(0); }
 
-RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockMode mode) {
+RowShares::Conflict RowShares::try_acquire(const Table& table, Bytes key, RowLockMode mode) {
+  transaction_.observe_others();
   Hold wanted{.row = XXH3_64bits_withSeed(key.data(), key.size(), static_cast<uint64_t>(table.id)),
               .table = table.id,
               .mode = mode,
@@ -46,13 +51,14 @@ RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockM
   if (leaves_hold) {
     const uint64_t identity = identity_of(wanted);
     const auto is_same = [&](const Hold& hold) { return identity_of(hold) == identity; };
-    if (std::ranges::any_of(holds_ | std::views::take(unhashed_holds), is_same)) return nullptr;
-    if (holds_.size() > unhashed_holds && held_.contains(identity)) return nullptr;
+    if (std::ranges::any_of(holds_ | std::views::take(unhashed_holds), is_same)) return {};
+    if (holds_.size() > unhashed_holds && held_.contains(identity)) return {};
     wanted.is_for_many = holds_.size() >= max_single_holds;
     if (wanted.is_for_many) {
       // Such a hold may cover a row for whose other holders it has never waited, so we look for them anyway.
       const auto own = held_.find(identity_of(wanted));
-      has_room = (own != held_.end() && own->second->covers(wanted.row)) || make_room_for_row();
+      has_room = (own != held_.end() && own->second->covers(wanted.row) != RowShareTable::Cover::no) ||
+                 make_room_for_row();
     }
     if (!presence_) presence_ = std::make_shared<const ExternalLock>();
     if (!is_present_) or_fail(transaction_.lock(*presence_, LockMode::shared));
@@ -63,10 +69,10 @@ RowShares::Holder RowShares::try_acquire(const Table& table, Bytes key, RowLockM
   RowShareTable::Shard& shard = table_.shard_of(wanted.row);
   const std::lock_guard latched(shard.latch);
   const bool writes = mode >= RowLockMode::no_key_update;
-  if (Holder holder = find_conflict(writes ? shard.sharers : shard.removers, wanted)) return holder;
-  if (!leaves_hold) return nullptr;
+  if (Conflict conflict = find_conflict(writes ? shard.sharers : shard.removers, wanted)) return conflict;
+  if (!leaves_hold) return {};
   add(is_remover(mode) ? shard.removers : shard.sharers, std::move(wanted), has_room);
-  return nullptr;
+  return {};
 }
 
 bool RowShares::make_room_for_row() {
@@ -85,12 +91,12 @@ void RowShares::add(io::IntrusiveList<Hold>& holds, Hold wanted, bool has_room) 
     hold = &holds_.emplace_back(std::move(wanted));
     holds.push_back(*hold);
     if (holds_.size() > unhashed_holds) held_.emplace(identity, hold);
-    if (hold->is_for_many) hold->rows = std::make_unique<HashSet<uint32_t>>();
+    if (hold->is_for_many) hold->rows = std::make_unique<HashSet<RowShareTable::ListedRow>>();
   }
-  if (!has_room) hold->rows.reset();
-  const bool is_new = hold->rows && hold->rows->insert(listed_form(row)).second;
-  if (hold->is_for_many && (is_first || is_new))
-    listings_.push_back({listed_form(row), hold->place, is_first});
+  if (!hold->is_for_many || hold->covers(row) != RowShareTable::Cover::no) return;
+  if (has_room) hold->rows->insert(listed_form(row));
+  hold->has_overflowed = !has_room;
+  listings_.push_back({listed_form(row), hold->place, is_first, !has_room});
 }
 
 uint64_t RowShares::identity_of(const Hold& hold) const {
@@ -98,14 +104,19 @@ uint64_t RowShares::identity_of(const Hold& hold) const {
   return (hold.is_for_many ? of_shard : hold.row) ^ static_cast<uint64_t>(hold.mode) << 16;
 }
 
-RowShares::Holder RowShares::find_conflict(const io::IntrusiveList<Hold>& holds, const Hold& wanted) const {
+RowShares::Conflict RowShares::find_conflict(const io::IntrusiveList<Hold>& holds, const Hold& wanted) const {
+  Conflict possible;
   for (const Hold* hold = holds.first(); hold != nullptr; hold = hold->next) {
     if (hold->table != wanted.table || hold->owner == this) continue;
-    if (!hold->covers(wanted.row)) continue;
+    const RowShareTable::Cover cover = hold->covers(wanted.row);
+    if (cover == RowShareTable::Cover::no) continue;
     if (hold->mode == RowLockMode::key_share && wanted.mode == RowLockMode::no_key_update) continue;  // RS1.
-    if (Holder holder = hold->owner->presence(); std::ranges::count(ended_, holder) == 0) return holder;
+    Holder holder = hold->owner->presence();
+    if (std::ranges::count(ended_, holder) > 0) continue;
+    if (cover == RowShareTable::Cover::yes) return {std::move(holder)};
+    possible = {std::move(holder), /*is_certain=*/false};
   }
-  return nullptr;
+  return possible;
 }
 
 void RowShares::await(Holder holder) {
@@ -144,10 +155,11 @@ void RowShares::keep_first(size_t count) {
   for (; !listings_.empty() && mark() > count; listings_.pop_back()) {
     const Listing listing = listings_.back();
     if (listing.is_first) --kept;
-    const Hold& hold = holds_[listing.hold];
-    if (count <= max_single_holds || !hold.rows) continue;
+    Hold& hold = holds_[listing.hold];
+    if (count <= max_single_holds) continue;
     const std::lock_guard latched(table_.shard_of(hold.row).latch);
     hold.rows->erase(listing.row);
+    if (listing.overflows) hold.has_overflowed = false;
   }
   for (; holds_.size() > std::min(kept, count); holds_.pop_back()) {
     Hold& hold = holds_.back();

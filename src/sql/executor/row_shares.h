@@ -8,7 +8,8 @@
 //        deadlocks and timeouts, and reports the wait. A holder that rolls back to a savepoint changes to a
 //        new lock, so that its waiters look again.
 //   RS4. Beyond max_single_holds, one hold stands for all further rows of its table in one shard, and lists
-//        them in a few bytes each. Only at millions of rows, or without memory, does it cover others too.
+//        them in a few bytes each. Only at millions of rows, or without memory, does the list end. The
+//        hold is then perhaps in the way of any other row there.
 #pragma once
 
 #include <algorithm>
@@ -38,16 +39,21 @@ class RowShareTable {
  private:
   friend class RowShares;
 
+  // The highest bytes of a row's hash. With the shard's number, they tell 2^50 rows apart.
+  using ListedRow = std::array<char, 5>;
+  enum class Cover : uint8_t { no, perhaps, yes };
+
   struct Hold : io::ListLinks<Hold> {
-    bool covers(uint64_t other) const;
+    Cover covers(uint64_t other) const;
 
     uint64_t row = 0;  // A hash of its key. Rows with the same one only wait for each other needlessly.
     ObjectId table{};
     RowLockMode mode = RowLockMode::key_share;
-    bool is_for_many = false;  // RS4.
-    uint32_t place = 0;        // Among its owner's.
+    bool is_for_many = false;     // RS4.
+    bool has_overflowed = false;  // It has rows that are not listed.
+    uint32_t place = 0;           // Among its owner's.
     const RowShares* owner = nullptr;
-    std::unique_ptr<HashSet<uint32_t>> rows = {};  // Of one for many. Null stands for all.
+    std::unique_ptr<HashSet<ListedRow>> rows = {};  // Of one for many.
   };
 
   // A child looks only at those who may remove a key, however many others share its parent.
@@ -67,6 +73,13 @@ class RowShares {
  public:
   using Holder = std::shared_ptr<const ExternalLock>;
 
+  struct Conflict {
+    explicit operator bool() const { return holder != nullptr; }
+
+    Holder holder;
+    bool is_certain = true;  // RS4.
+  };
+
   static constexpr size_t max_single_holds = 32'768;
 
   RowShares(Workspace& workspace, Transaction& transaction);
@@ -74,11 +87,11 @@ class RowShares {
   RowShares& operator=(const RowShares&) = delete;
   ~RowShares();
 
-  // Null if it has the lock now. Otherwise a transaction that is in the way.
-  Holder try_acquire(const Table& table, Bytes key, RowLockMode mode);
+  // None if it has the lock now. Otherwise a transaction that is in the way, or else one that may be.
+  Conflict try_acquire(const Table& table, Bytes key, RowLockMode mode);
   void await(Holder holder);
   void acquire(const Table& table, Bytes key, RowLockMode mode) {
-    while (Holder holder = try_acquire(table, key, mode)) await(std::move(holder));
+    while (Conflict conflict = try_acquire(table, key, mode)) await(std::move(conflict.holder));
   }
 
   using Mark = size_t;
@@ -91,17 +104,19 @@ class RowShares {
 
   // A row that was added to a hold for many, so that a rollback can take it out.
   struct Listing {
-    uint32_t row;
-    uint32_t hold : 31;  // Its place in holds_.
-    bool is_first : 1;
+    RowShareTable::ListedRow row;
+    uint64_t hold : 22;  // Its place in holds_.
+    uint64_t is_first : 1;
+    uint64_t overflows : 1;  // The row is the first that the hold has had no room for.
   };
+  static_assert(sizeof(Listing) == 8);
 
   void add(io::IntrusiveList<Hold>& holds, Hold wanted, bool has_room);
   bool make_room_for_row();
   void keep_first(size_t count);
   Holder presence() const;
   uint64_t identity_of(const Hold& hold) const;
-  Holder find_conflict(const io::IntrusiveList<Hold>& holds, const Hold& wanted) const;
+  Conflict find_conflict(const io::IntrusiveList<Hold>& holds, const Hold& wanted) const;
 
   Workspace& workspace_;
   RowShareTable& table_;

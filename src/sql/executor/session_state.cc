@@ -189,8 +189,8 @@ void SessionState::begin_statement(std::string_view text, Message message) {
   const io::WallTime now = activity.begin_statement();
   if (message == Message::next) statement_start_ = timestamp_of(now);
   if (begins_transaction) {
+    activity.begin_transaction(statement_start_);
     follow_server_defaults();
-    activity.begin_transaction();
   }
   if (const io::Duration waited = std::exchange(time_in_line_, {});
       waited > io::Duration() && !controls_transaction_or_session(text)) [[unlikely]] {
@@ -218,7 +218,7 @@ void SessionState::begin_statement(std::string_view text, Message message) {
 void SessionState::begin_chained_transaction() {
   follow_server_defaults();
   activity.begin_statement();
-  activity.begin_transaction();
+  activity.begin_transaction(statement_start_);
   block.begin(statement_start_);
 }
 

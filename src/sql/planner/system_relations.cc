@@ -102,6 +102,8 @@ PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner) {
   const auto fill = [&sequence](Execution& execution, RowSink& sink) {
     const Sequence* latest = execution.session().catalog.use_sequence(sequence.id);
     if (latest == nullptr) fail_undefined_table({.name = sequence.name});
+    execution.transaction()
+        .observe_others();  // A draw shows that the drawer's earlier transactions have ended.
     const CounterPosition position = latest->counter->position_within(latest->range);
     sink.row(std::array{Value::of_integer(position.value), Value::of_integer(0),
                         Value::of_bool(position.is_spent)});

@@ -24,8 +24,7 @@ RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
       execution_(state_) {
   // Not begin_statement(), since the timeouts and modes that ALTER SYSTEM sets are for clients.
   state_.activity.show_query("REPAIR");
-  state_.activity.begin_statement();
-  state_.activity.begin_transaction();
+  state_.activity.begin_transaction(timestamp_of(state_.activity.begin_statement()));
   state_.block.begin(state_.clock_timestamp());
   state_.catalog.lock(id, LockMode::alter);
   old_ = state_.catalog.schema()->object(id);

@@ -22,8 +22,6 @@ bool AdvisoryHolds::lock(const AdvisoryLock& lock, Scope scope, LockWait wait) {
   or_fail(locked);
   const auto refusal = MemoryRefusal::forbidden();  // Or nothing would release it.
   const Holds::iterator hold = holds_.try_emplace(lock).first;
-  // The last holder's commit may not be durable yet. The client must find it all the same, on any connection.
-  transaction_.depend_on(transaction_.visible_position());
   if (scope == Scope::session) {
     set_count(hold, count_of(lock) + 1);
   } else if (!std::exchange(hold->second, true)) {

@@ -122,10 +122,6 @@ std::unique_ptr<Command> plan_lock(const ast::LockStmt& statement) {
       fail(sqlstate::read_only_sql_transaction, "a standby can lock only in ACCESS SHARE mode");
     RelationLocker locker(statement, session);
     for (const ast::ObjectName& name : statement.relations) locker.lock(name);
-    // The last holder's commit may not be durable yet. The client must find it all the same, on any
-    // connection.
-    if (statement.mode != ast::LockStmt::Mode::access_share)
-      session.transaction.depend_on(session.transaction.visible_position());
   });
 }
 

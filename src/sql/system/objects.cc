@@ -88,6 +88,7 @@ Value sequence_last_value(Call call, Value relation) {
   if (holder == nullptr || holder->kind() != ObjectKind::sequence)
     fail(sqlstate::wrong_object_type, R"("{}" is not a sequence)", reference.name());
   session.rights.require(*holder, Privileges::select | Privileges::usage);
+  session.transaction.observe_others();
   return last_value_of(*holder->as<Sequence>());
 }
 

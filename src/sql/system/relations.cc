@@ -19,7 +19,10 @@ SystemRelation declare(const ComputedRelation& relation) {
           .name = relation.name,
           .oid = relation.oid,
           .columns = layout.columns,
-          .fill = [layout, fill = relation.fill](Execution& execution, RowSink& sink) {
+          .fill = [layout, fill = relation.fill, is_view = relation.oid >= oids::first_view](
+                      Execution& execution, RowSink& sink) {
+            // The tables follow the snapshot. A view may show how far other transactions have come.
+            if (is_view) execution.transaction().observe_others();
             RowWriter writer(layout, execution, sink);
             if (fill != nullptr) fill(writer);
             writer.flush();

@@ -268,12 +268,12 @@ void fill_activity(RowWriter& writer) {
     if (!reader.may_watch(session.user.name)) return;
 
     writer.amend({{"backend_start", time_value(session.session_start)},
-                  {"xact_start", time_value(session.transaction_start)},
                   {"query_start", time_value(session.statement_start)},
                   {"state_change", time_value(session.state_change)},
                   {"state", name_of(session.state)},
                   {"query", session.query},
                   {"backend_type", "client backend"}});
+    if (session.transaction_start) writer.amend({{"xact_start", *session.transaction_start}});
     if (session.client)
       writer.amend({{"client_addr", session.client->host}, {"client_port", session.client->port}});
     if (session.query_id != QueryId{}) writer.amend({{"query_id", session.query_id}});

@@ -35,6 +35,7 @@ Status Outbox::await_writers(Transaction& transaction, TreeId tree) {
   RETURN_IF_ERROR(context.enter());
   Tree* const found = context.find_tree(tree);
   if (found == nullptr) return {};
+  context.gate().observe_others();
   return context.locks().await_writers(context.locker(), found->lock(), context.interrupt());
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/memory_account.h"
 #include "txn/api/database_parts.h"
+#include "txn/api/housekeeping.h"
 #include "txn/online/loaded_tree.h"
 #include "txn/online/log_follower.h"
 #include "txn/session.h"
@@ -26,6 +27,13 @@ Status answer_about_lock(txn::Session& session, Request request) {
   Status status = answer(session, request());
   if (!status.ok() && context.is_open()) context.locks().release_since(context.locker(), before);
   return status;
+}
+
+// G8, for a report that passes no Gate.
+template <typename Report>
+Report tell_of_others(txn::Engine& engine, Report report) {
+  engine.raise_snapshot_floor(engine.tail().end());
+  return report;
 }
 
 }  // namespace
@@ -65,6 +73,10 @@ Status Transaction::commit_version(const std::function<void(LogPosition)>& on_pl
 LogPosition Transaction::visible_position() const {
   return LogPosition{raw(session_->reader().new_snapshot(session_->context().tail().durable()))};
 }
+LogPosition Transaction::durable_position() const {
+  return LogPosition{raw(session_->context().tail().durable())};
+}
+void Transaction::observe_others() { session_->context().gate().observe_others(); }
 void Transaction::depend_on(LogPosition position) {
   session_->context().gate().depend_without_excuse_on(Lsn{raw(position)});
 }
@@ -250,9 +262,9 @@ void Transaction::mark_lock(TreeId tree, Bytes key) {
   context.row_locker().mark(context.locks().name_of(tree, key));
 }
 
-Result<bool> Transaction::is_lock_marked(TreeId tree, Bytes key) {
+Result<bool> Transaction::is_lock_marked(TreeId tree, Bytes key, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
-  return answer(*session_, session_->writer().is_lock_marked(tree, key));
+  return answer(*session_, session_->writer().is_lock_marked(tree, key, wait));
 }
 
 Status Transaction::await_writer(TreeId tree, Bytes key) {
@@ -392,6 +404,7 @@ Status Transaction::lock_advisory(const AdvisoryLock& lock, LockWait wait) {
   const auto refusal = MemoryRefusal::forbidden();
   txn::Context& context = session_->context();
   RETURN_IF_ERROR(context.enter());
+  context.gate().observe_others();
   const bool was_held = context.locker().advisory.contains(lock);
   Status status = context.locks().advisory().acquire(context.locker(), lock, wait, context.interrupt());
   if (status.ok()) context.note_lock();
@@ -420,13 +433,11 @@ void Transaction::keep_tree_locked(TreeId tree) {
 void Transaction::set_tag(TransactionTag tag) { session_->context().locker().tag = tag; }
 
 LockReport Transaction::locks() const {
-  const auto refusal = MemoryRefusal::forbidden();
-  return session_->context().engine().locks().report_on(session_->context().locker());
+  return tell_of_others(session_->context().engine(), txn::Housekeeping::locks_of(*this));
 }
 
 std::vector<TransactionTag> Transaction::blockers() const {
-  const auto refusal = MemoryRefusal::forbidden();
-  return session_->context().engine().locks().blockers_of(session_->context().locker());
+  return tell_of_others(session_->context().engine(), txn::Housekeeping::blockers_of(*this));
 }
 
 }  // namespace spillway

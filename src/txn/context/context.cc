@@ -46,8 +46,9 @@ void Context::open(const TransactionOptions& options) {
 }
 
 void Context::close() {
-  // It may have locked only to wait for the holders, and read in its next transaction.
-  if (has_locked_) gate_.depend_without_excuse_on(tail().end());
+  for (const TreeHold& hold : locker_->trees) {
+    if (hold.mode == TreeMode::exclusive) hold.lock->note_exclusive_end(tail().end());
+  }
   row_locker_.release_all_layers();
   engine_.locks().release_since(*locker_, {});
   if (external_locks_.size() > external_locks_kept_between_transactions) external_locks_.clear();
@@ -109,15 +110,13 @@ Tree* Context::look_up_tree(TreeId id) {
 
 Status Context::acquire(TreeLock& lock, TreeMode mode, LockWait wait, const Interlude* interlude) {
   const size_t holds = locker_->trees.size();
-  RETURN_IF_ERROR(engine_.locks().lock_tree(*locker_, lock, mode, wait, interrupt_, interlude));
-  if (locker_->trees.size() == holds) return {};  // It was held already.
-  if (mode >= TreeMode::no_writers) note_lock();  // Weak holders leave no position behind.
-  Lsn commit = lock.last_conflicting_commit(mode);
-  // An ExternalLock may have been used with another database.
-  if (commit != no_lsn && lock.tree() == TreeId{} && commit > tail().durable())
-    commit = std::min(commit, tail().end());
-  gate_.depend_without_excuse_on(commit);
-  return {};
+  Status status = engine_.locks().lock_tree(*locker_, lock, mode, wait, interrupt_, interlude);
+  const bool is_new = locker_->trees.size() != holds;
+  // A reader's lock that is granted tells only of exclusive holders. So plain reads seldom count.
+  if (mode != TreeMode::read || !status.ok() || (is_new && lock.last_exclusive_end() > tail().durable()))
+    gate_.observe_others();
+  if (is_new && mode >= TreeMode::no_writers) note_lock();
+  return status;
 }
 
 Result<Tree*> Context::use_tree(TreeId id, TreeMode mode, LockWait wait, const Interlude* interlude) {

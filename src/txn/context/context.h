@@ -93,10 +93,8 @@ class Context {
 
   // ---- Other transactions
 
-  // A lock may have come from a transaction that is not durable yet, and whoever holds it expects to
-  // see all that the last holder did.
+  // It has, or is about to have, a lock for which others may queue.
   void note_lock() { has_locked_ = true; }
-  void note_commit() { has_locked_ = false; }  // Its place in the log is behind theirs.
   bool has_locked() const { return has_locked_; }
 
   Status conflict(std::string_view reason);
@@ -113,7 +111,7 @@ class Context {
     TreeHandle handle;
   };
 
-  // Later snapshots include every commit that has held the lock in a conflicting mode (S2 in txn/session.h).
+  // Every lock on a row needs one on its tree, so this is where the Gate learns of all of them (G8).
   Status acquire(TreeLock& lock, TreeMode mode, LockWait wait, const Interlude* interlude);
   Tree* hold_tree(TreeId id, TreeHandle handle);
   Tree* look_up_tree(TreeId id);

@@ -43,14 +43,14 @@ void RowLocker::mark(RowName name) {
 }
 
 // The table comes first, since a lock may move from there to the layers meanwhile (RL2).
-Result<bool> RowLocker::is_marked(Tree& tree, Bytes stored_key, RowName name) {
-  if (engine_.locks().is_marked(name)) return true;
-  if (SpilledLocks::is_empty_at(tree.spilled_locks().version())) return false;
+Result<Marked> RowLocker::is_marked(Tree& tree, Bytes stored_key, RowName name) {
+  if (engine_.locks().is_marked(name)) return Marked::yes;
+  if (SpilledLocks::is_empty_at(tree.spilled_locks().version())) return Marked::no;
   ASSIGN_OR_RETURN(const SpilledLocks::Set set,
                    tree.spilled_locks().find(engine_.forest(), stored_key, interrupt_.deadline()));
   // The first locks stay in the table, with their own marks (RL1).
-  return set != nullptr && set->owner->marked_rows.may_contain(name) &&
-         engine_.locks().holder_of(name) != set->owner;
+  if (set == nullptr || engine_.locks().holder_of(name) == set->owner) return Marked::no;
+  return set->owner->marked_rows.contains(name);
 }
 
 void RowLocker::hand_over_to_layers() {

@@ -43,7 +43,7 @@ class RowLocker {
            tree.spilled_locks().version() != watch.spilled;
   }
   void mark(RowName name);
-  Result<bool> is_marked(Tree& tree, Bytes stored_key, RowName name);
+  Result<Marked> is_marked(Tree& tree, Bytes stored_key, RowName name);
   // RL1: whether the lock that was taken last needs an entry in the write set.
   bool needs_entry() const { return locker_.rows.size() > engine_.limits().resident_row_locks; }
 

@@ -59,6 +59,11 @@ void Engine::publish(Lsn position, Tree& tree) {
   raise_to(last_tree_change_, position);
 }
 
+// Every reader loads the floor, so it is not written in vain. A standby has no commits of its own.
+void Engine::raise_snapshot_floor(Lsn position) {
+  if (position > tail_.durable() && !is_standby_) raise_to(snapshot_floor_, position);
+}
+
 void Engine::report(MetricsVisitor& visitor) const {
   visitor.counter("commits_total", "Transactions that wrote and committed", counters_.commits.value());
   visitor.counter("commit_batches_total", "Batches in which workers have taken short commits to the log",

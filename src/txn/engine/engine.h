@@ -88,6 +88,11 @@ class Engine {
   void note_drop(Lsn position) { raise_to(last_drop_, position); }
   Lsn last_drop() const { return last_drop_.load(); }
 
+  // No new snapshot lies before it. Somebody may have been told that the commits up to there have ended,
+  // though they need not be durable yet (G8 in gate.h).
+  Lsn snapshot_floor() const { return snapshot_floor_.load(); }
+  void raise_snapshot_floor(Lsn position);
+
   void report(MetricsVisitor& visitor) const;
 
  private:
@@ -102,7 +107,8 @@ class Engine {
   std::atomic<Lsn> published_ = no_lsn;
   std::atomic<Lsn> last_tree_change_ = no_lsn;
   std::atomic<Lsn> last_drop_ = no_lsn;
-  io::TurnBatch<BatchedCommit> commit_batch_;
+  alignas(cache_line_bytes) std::atomic<Lsn> snapshot_floor_ = no_lsn;
+  alignas(cache_line_bytes) io::TurnBatch<BatchedCommit> commit_batch_;
   Counters counters_;
   MemoryBudget memory_;
   LargeWriteSets large_write_sets_{memory_};

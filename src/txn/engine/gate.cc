@@ -29,7 +29,14 @@ Lsn Gate::dependency_or(Lsn least) const {
   return dependency;
 }
 
+Lsn Gate::least_snapshot(Lsn durable) const {
+  if (dependency_or(durable) > durable) return engine_.tail().end();
+  return std::max({durable, observed(), engine_.snapshot_floor()});
+}
+
 void Gate::end_transaction() {
+  observed_ = observed();
+  is_observing_ = false;
   const Lsn durable = engine_.tail().durable();
   if (const Lsn seen = dependency_or(durable); seen > durable) dependency_ = seen;
   trees_.clear();
@@ -60,6 +67,7 @@ void Gate::disown_unconfirmed() {
   if (slot_ != nullptr) slot_->take_revocation();
   if (has_unconfirmed_commit()) return;                             // G2.
   dependency_ = before_statement_ = deferred_ = excused_ = no_lsn;  // All that was confirmed is durable.
+  observed_ = no_lsn;
 }
 
 io::Deadline Gate::take_deadline(io::Instant now) {
@@ -99,10 +107,12 @@ Status Gate::confirm_once(const Interrupt* interrupt) {
                    "the primary lost touch with this standby, and has freed pages of the snapshot");
   }
   const Lsn seen = dependency_or(engine_.tail().durable());
+  const Lsn ended = observed();
   const Status status = await(seen, interrupt);
   const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);
   if (status.ok()) [[likely]] {
-    CHECK(seen <= engine_.tail().durable());  // R5.
+    CHECK(seen <= engine_.tail().durable());                // R5.
+    if (ended > seen) engine_.raise_snapshot_floor(ended);  // G8.
     if (had_commit)
       engine_.counters().commit_time.record(std::max(io::recent_time(), *had_commit) - *had_commit);
     has_commit_in_doubt_ = false;

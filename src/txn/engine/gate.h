@@ -13,6 +13,12 @@
 //   G6. An excused read does not count as seen, as long as all of its statement's answer is that of one
 //       durable position (journal/early-answers.md).
 //   G7. Asking again does not help what was read from a revoked snapshot. It is refused until it is disowned.
+//   G8. Whoever learns that a transaction has ended finds its commit in every later snapshot, in any session
+//       and on any standby. A commit frees its locks before it is durable, so that does not hold by itself.
+//       Any look at other transactions, such as a request for a lock, therefore counts as an observation of
+//       all commits that have their place in the log. The session's own snapshots include those at once, and
+//       confirm() raises the engine's snapshot floor to them before it lets anything out. Nobody waits for
+//       that, except a reader who then meets a change that is not durable (journal/snapshot-floor.md).
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -32,7 +38,9 @@ namespace spillway::txn {
 class Gate {
  public:
   Gate(Engine& engine, Confirmation confirmation)
-      : engine_(engine), is_automatic_(confirmation == Confirmation::automatic) {}
+      : engine_(engine),
+        is_automatic_(confirmation == Confirmation::automatic),
+        may_observe_(!engine.is_standby()) {}
 
   // A row that the transaction has written over a version which was not durable (G3).
   struct DeferredRow {
@@ -58,6 +66,13 @@ class Gate {
   // Before the transaction first looks at the tree, which must last until end_transaction() (G5).
   void use_tree(const Tree& tree) { trees_.push_back(&tree); }
   void end_transaction();
+  // G8. It covers all that the open transaction learns of others until it ends.
+  void observe_others() {
+    if (!is_observing_ && may_observe_) is_observing_ = true;
+  }
+  void never_observe() { may_observe_ = false; }
+  // Where a new snapshot must be at least, given the durable end of the log.
+  Lsn least_snapshot(Lsn durable) const;
   void watch(SnapshotSlot& slot) { slot_ = &slot; }  // On a standby, for N2 in snapshots.h.
   // The end of all that has been seen, or `least` if that is later.
   Lsn dependency_or(Lsn least) const;
@@ -87,6 +102,7 @@ class Gate {
   void note_commit(Lsn position, io::Instant begun_at) {
     depend_on(position);
     before_statement_ = dependency_;  // A commit is never excused.
+    is_observing_ = false;            // It lies behind all that was observed, and confirm() waits for it.
     if (!unconfirmed_commit_begun_at_) unconfirmed_commit_begun_at_ = begun_at;
   }
   bool has_unconfirmed_commit() const { return unconfirmed_commit_begun_at_ || has_commit_in_doubt_; }
@@ -116,16 +132,19 @@ class Gate {
   io::Deadline take_deadline(io::Instant now);
   // Only the first failure speaks of a commit, since a later call's own fate is known.
   Status confirm_once(const Interrupt* interrupt = nullptr);
+  Lsn observed() const { return is_observing_ ? engine_.tail().end() : observed_; }
   Status await(Lsn seen, const Interrupt* interrupt);
 
   Engine& engine_;
   const bool is_automatic_;
+  bool may_observe_;  // The transactions of a standby commit nothing.
   SnapshotSlot* slot_ = nullptr;
   Lsn dependency_ = no_lsn;
   Lsn before_statement_ = no_lsn;
   Lsn deferred_ = no_lsn;
   Lsn excused_ = no_lsn;
   Lsn excused_by_ = no_lsn;
+  Lsn observed_ = no_lsn;  // By transactions that have ended without a commit in the log.
   absl::InlinedVector<const Tree*, 4> trees_;
   std::optional<io::Instant> unconfirmed_commit_begun_at_;
   std::optional<io::Instant> unanswered_since_;
@@ -133,6 +152,7 @@ class Gate {
   bool has_passed_early_ = false;
   bool has_commit_in_doubt_ = false;
   bool answers_early_ = false;
+  bool is_observing_ = false;
   std::vector<DeferredRow> deferred_rows_;
 };
 

@@ -450,10 +450,8 @@ TEST_F(EarlyRelease, ACallThatCannotBeConfirmedLeavesNeitherAWriteNorALock) {
   });
 }
 
-TEST_F(EarlyRelease, WhoeverGetsAConflictingLockSeesTheCommitAndNobodyElseWaits) {
+TEST_F(EarlyRelease, WhoeverGetsALockSeesTheCommitExceptAReaderWhomItDidNotKeepOut) {
   using enum LockMode;
-  const std::map<LockMode, LockMode> weakest_conflict = {
-      {shared, exclusive}, {write, sole_writer}, {alter, alter}, {sole_writer, write}, {exclusive, shared}};
   tell([&] {
     const TreeId tree = commit_new_tree();
     const ExternalLock external;
@@ -461,7 +459,7 @@ TEST_F(EarlyRelease, WhoeverGetsAConflictingLockSeesTheCommitAndNobodyElseWaits)
       const auto lock = [&](Client& client, LockMode mode) {
         return is_external ? client.lock(external, mode) : client.lock_tree(tree, mode);
       };
-      for (const auto& [held, weakest] : weakest_conflict) {
+      for (const LockMode held : {shared, write, alter, sole_writer, exclusive}) {
         for (const LockMode wanted : {shared, write, alter, sole_writer, exclusive}) {
           commit_rows({{"day", "open"}});
           place_undurable([&](Client& holder) {
@@ -470,11 +468,43 @@ TEST_F(EarlyRelease, WhoeverGetsAConflictingLockSeesTheCommitAndNobodyElseWaits)
           });
           Client next = client(Confirmation::deferred);
           ASSERT_OK(lock(next.start(Isolation::snapshot), wanted));
-          EXPECT_EQ(next.value("day"), wanted >= std::min(weakest, sole_writer) ? "closed" : "open")
+          EXPECT_EQ(next.value("day"), wanted != shared || held == exclusive ? "closed" : "open")
               << is_external << int{raw(held)} << int{raw(wanted)};
           database().storage().resume();
         }
       }
+    }
+  });
+}
+
+TEST_F(EarlyRelease, WhatOneObjectHasLearnedOfOthersIsSeenByAll) {
+  tell([&] {
+    const std::function<void(Client&)> looks[] = {
+        [](Client& c) { EXPECT_OK(c.lock_key(first_tree, "mutex")); },
+        [](Client& c) { EXPECT_OK(c.put(first_tree, "mutex", "")); },
+        [](Client& c) { EXPECT_OK(c.await_writer(first_tree, "mutex")); },
+        [](Client& c) { EXPECT_OK(c.is_lock_marked(first_tree, "mutex")); },
+        [](Client& c) { EXPECT_OK(c.lock_tree(first_tree, LockMode::no_writers, LockWait::no_wait)); },
+        [](Client& c) { EXPECT_OK(c.lock_advisory({}, LockWait::no_wait)); },
+        [](Client& c) { c.locks(); },
+        [](Client& c) { c.blockers(); },
+        [](Client& c) {
+          c.observe_others();
+          c.rollback();
+          EXPECT_OK(c.confirm());
+        },
+    };
+    const TreeId tree = commit_new_tree();
+    for (const auto& look : looks) {
+      SCOPED_TRACE(&look - looks);
+      commit_rows({{"day", "open"}}, tree);
+      place_undurable([&](Client& holder) { return holder.put(tree, "day", "closed"); });
+      EXPECT_EQ(client().start().value("day", tree), "open");
+      look(client().start());
+      Client reader = client(Confirmation::deferred);
+      EXPECT_EQ(reader.start(Isolation::snapshot).value("day", tree), "closed");
+      EXPECT_CODE(reader.confirm(), Code::unavailable);
+      database().storage().resume();
     }
   });
 }

@@ -34,9 +34,11 @@ void MarkedRows::add(RowName name) {
   ++changes_;
 }
 
-bool MarkedRows::may_contain(RowName name) const {
+Marked MarkedRows::contains(RowName name) const {
   const std::lock_guard guard(latch_);
-  return names_ && (names_->has_overflowed || names_->set.contains(name));
+  if (!names_) return Marked::no;
+  if (names_->set.contains(name)) return Marked::yes;
+  return names_->has_overflowed ? Marked::perhaps : Marked::no;
 }
 
 void MarkedRows::undo_all_but(size_t kept) {

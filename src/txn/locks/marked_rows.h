@@ -1,7 +1,7 @@
 // MarkedRows keeps the marks (Transaction::mark_lock) of one transaction's locks that may leave the table of
-// row locks. Only that transaction changes it, and any thread may call may_contain().
+// row locks. Only that transaction changes it, and any thread may call contains().
 //   MR1. It never denies a row that was added and not taken back.
-//   MR2. Memory is bounded. Only at millions of rows, or without room, does it admit all others too.
+//   MR2. Memory is bounded. Only at millions of rows, or without room, does it say `perhaps` of the rest.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -14,10 +14,12 @@
 
 namespace spillway::txn {
 
+enum class Marked : uint8_t { no, perhaps, yes };
+
 class MarkedRows {
  public:
   void add(RowName name);
-  bool may_contain(RowName name) const;
+  Marked contains(RowName name) const;
 
   // For savepoints.
   size_t changes() const { return changes_; }

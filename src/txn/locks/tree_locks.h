@@ -22,7 +22,7 @@
 //   TL9. Queries of 70 ms are too short for a ban (TL4), yet would spoil one closure after another. So
 //        whoever has held the tree for longer than a first closure may not come back for the next attempt, if
 //        that begins within 100 ms.
-//   TL10. A lock remembers the last commit that has held it in each strong mode, for whoever it has kept out.
+//   TL10. A lock remembers where the log was when its last exclusive holder ended, for the readers.
 //   TL11. Holders of `no_writers` share the tree. But they could overlap for ever, so one who finds a writer
 //         waiting queues behind the present holders.
 #pragma once
@@ -38,7 +38,6 @@
 #include "io/tasks/intrusive_list.h"
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
-#include "txn/common/raise.h"
 #include "txn/common/slot_pool.h"
 #include "txn/locks/lock_waits.h"
 #include "txn/locks/locker.h"
@@ -55,17 +54,9 @@ class TreeLock {
   // How often a claim has been compared with a weak request. Ask only while nobody uses the lock.
   uint64_t admission_steps() const { return admission_steps_; }
 
-  // TL10. Both are for a holder of that mode.
-  void note_commit(TreeMode mode, Lsn position) {
-    if (mode >= TreeMode::alter) raise_to(commit_for_strong_, position);
-    if (mode >= TreeMode::no_writers) raise_to(commit_for_writers_, position);
-    if (mode == TreeMode::exclusive) commit_for_readers_ = position;
-  }
-  Lsn last_conflicting_commit(TreeMode mode) const {
-    return mode == TreeMode::read    ? commit_for_readers_
-           : mode == TreeMode::write ? commit_for_writers_
-                                     : commit_for_strong_;
-  }
+  // TL10. Both are for a holder.
+  void note_exclusive_end(Lsn position) { last_exclusive_end_ = position; }
+  Lsn last_exclusive_end() const { return last_exclusive_end_; }
 
  private:
   friend class TreeLocks;
@@ -93,9 +84,7 @@ class TreeLock {
 
   const TreeId tree_{};
   std::atomic<TreeMode> closed_for_ = TreeMode::none;  // The strongest claim that is not open.
-  std::atomic<Lsn> commit_for_readers_ = no_lsn;
-  std::atomic<Lsn> commit_for_writers_ = no_lsn;
-  std::atomic<Lsn> commit_for_strong_ = no_lsn;
+  std::atomic<Lsn> last_exclusive_end_ = no_lsn;
   std::vector<Claim> claims_;  // In order of arrival.
   io::IntrusiveList<Waiter> waiters_;
   uint64_t admission_steps_ = 0;

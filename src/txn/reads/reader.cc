@@ -83,8 +83,7 @@ Lsn Reader::fix_position(std::optional<Lsn> position) {
 
 Lsn Reader::new_snapshot(Lsn durable) const {
   if (fixed_position_ != max_lsn) return fixed_position_;
-  return context_.has_locked() || context_.gate().dependency_or(durable) > durable ? context_.tail().end()
-                                                                                   : durable;
+  return context_.has_locked() ? context_.tail().end() : context_.gate().least_snapshot(durable);
 }
 
 Lsn Reader::transaction_snapshot() {

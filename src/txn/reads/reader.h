@@ -1,6 +1,7 @@
 // Reader takes a session's snapshots, and serves the reads that lock no row.
 //   D1. A snapshot is the durable end of the log, so that reading never waits for the log, unless
-//       the session already depends on something later. Then it is the very end.
+//       the session already depends on something later. Then it is the very end. Nor does it lie before
+//       a commit of whose end anybody may know (G8 in engine/gate.h).
 //   D2. Every live view is covered by the session's SnapshotSlot, or by that of the snapshot that it has
 //       imported.
 //   D3. Each read of a serializable transaction is in its ReadSet, or is kept true by a lock. If a savepoint

@@ -284,12 +284,16 @@ Status Writer::await_writer(TreeId tree, Bytes key) {
   return lock_row(context_.row_locker().watch(*row_.tree, row_.name), LockWait::wait);
 }
 
-Result<bool> Writer::is_lock_marked(TreeId tree_id, Bytes key) {
+Result<bool> Writer::is_lock_marked(TreeId tree_id, Bytes key, LockWait wait) {
   RETURN_IF_ERROR(context_.enter());
   ASSIGN_OR_RETURN(Tree* const tree, context_.use_tree(tree_id, TreeMode::write, LockWait::wait));
   std::string buffer;
-  return context_.row_locker().is_marked(*tree, make_row_key(key, buffer),
-                                         context_.locks().name_of(tree_id, key));
+  ASSIGN_OR_RETURN(const Marked marked,
+                   context_.row_locker().is_marked(*tree, make_row_key(key, buffer),
+                                                   context_.locks().name_of(tree_id, key)));
+  if (marked == Marked::perhaps && wait != LockWait::wait)
+    return context_.conflict("the row's holder has too many locks to tell whether this one is in the way");
+  return marked != Marked::no;
 }
 
 Status Writer::lock_for_write(TreeId tree, Bytes key, Tag tag) {

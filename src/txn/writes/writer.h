@@ -42,7 +42,7 @@ class Writer {
   Result<InsertOutcome> insert(TreeId tree, Bytes key, Bytes value, std::string* existing,
                                const ValueLayout* layout);
   Status await_writer(TreeId tree, Bytes key);
-  Result<bool> is_lock_marked(TreeId tree, Bytes key);
+  Result<bool> is_lock_marked(TreeId tree, Bytes key, LockWait wait);
   Status put(TreeId tree, Bytes key, Bytes value, const ValueLayout* layout = nullptr, PartSet unchanged = 0);
   Status append(TreeId tree, Bytes key, Bytes value);
   Status erase(TreeId tree, Bytes key);

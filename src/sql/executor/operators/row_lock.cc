@@ -97,9 +97,10 @@ RowLock::Found RowLock::lock_before_any_sharer(Execution& execution, Bytes key, 
   Found found = lock_row();
   // The table's first sharer may have had the row just before us.
   while (found == Found::yes && has_shared_rows()) [[unlikely]] {
-    RowShares::Holder holder = execution.session().block.row_shares().try_acquire(*slots_.table, key, mode_);
-    if (!holder) break;
-    found = await(execution, std::move(holder));
+    RowShares::Conflict conflict =
+        execution.session().block.row_shares().try_acquire(*slots_.table, key, mode_);
+    if (!conflict) break;
+    found = await(execution, std::move(conflict));
   }
   return found;
 }
@@ -112,21 +113,22 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key, std:
   const bool shares = mode_ < RowLockMode::no_key_update;
   if (shares && !*slots_.table->has_shared_rows) *slots_.table->has_shared_rows = true;
   if (mode_ == RowLockMode::key_share &&
-      (is_referenced_ || !or_fail(transaction.is_lock_marked(slots_.table->tree, key))))
+      (is_referenced_ || !or_fail(transaction.is_lock_marked(slots_.table->tree, key, engine_wait()))))
     return hold_key(execution, key, buffer);
   while (true) {
     transaction.begin_passing(slots_.table->tree, key);
     absl::Cleanup has_decided = [&] { transaction.end_passing(); };
     const Savepoint before = or_fail(transaction.savepoint());
     const Found found = lock_row();
-    RowShares::Holder holder = found == Found::yes ? execution.session().block.row_shares().try_acquire(
-                                                         *slots_.table, key, mode_for(execution, key, buffer))
-                                                   : nullptr;
-    if (holder || shares) or_fail(transaction.rollback_to(before));
+    RowShares::Conflict conflict = found == Found::yes
+                                       ? execution.session().block.row_shares().try_acquire(
+                                             *slots_.table, key, mode_for(execution, key, buffer))
+                                       : RowShares::Conflict();
+    if (conflict || shares) or_fail(transaction.rollback_to(before));
     or_fail(transaction.release(before));
     std::move(has_decided).Invoke();
-    if (!holder) return found;
-    if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
+    if (!conflict) return found;
+    if (await(execution, std::move(conflict)) == Found::skipped) return Found::skipped;
   }
 }
 
@@ -154,8 +156,8 @@ RowLock::Found RowLock::hold_key(Execution& execution, Bytes key, std::string& b
   TransactionBlock& block = execution.session().block;
   RowShares& shares = block.row_shares();
   const RowShares::Mark earlier_holds = shares.mark();
-  while (RowShares::Holder holder = shares.try_acquire(*slots_.table, key, mode_)) {
-    if (await(execution, std::move(holder)) == Found::skipped) return Found::skipped;
+  while (RowShares::Conflict conflict = shares.try_acquire(*slots_.table, key, mode_)) {
+    if (await(execution, std::move(conflict)) == Found::skipped) return Found::skipped;
   }
   const TreeId tree = slots_.table->tree;
   const PartSet unwanted = parts_left_out(execution, unwanted_parts_);
@@ -172,21 +174,27 @@ RowLock::Found RowLock::hold_key(Execution& execution, Bytes key, std::string& b
   return exists ? Found::yes : Found::no;
 }
 
-RowLock::Found RowLock::await(Execution& execution, RowShares::Holder holder) const {
+RowLock::Found RowLock::await(Execution& execution, RowShares::Conflict conflict) const {
+  if (policy_ != WhenLocked::wait && !conflict.is_certain)  // LR8.
+    fail(Status(Code::conflict,
+                "another transaction has too many locks to tell whether this row is among them"));
   if (policy_ == WhenLocked::skip) return Found::skipped;
   if (policy_ == WhenLocked::fail)
     fail(sqlstate::lock_not_available, R"(could not obtain lock on row in relation "{}")",
          slots_.table->name);
-  execution.session().block.row_shares().await(std::move(holder));
+  execution.session().block.row_shares().await(std::move(conflict.holder));
   return Found::yes;
 }
 
+LockWait RowLock::engine_wait() const {
+  if (policy_ == WhenLocked::wait) return LockWait::wait;
+  return policy_ == WhenLocked::fail ? LockWait::no_wait : LockWait::skip;
+}
+
 RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffer) const {
-  LockWait wait = LockWait::wait;
-  if (policy_ != WhenLocked::wait) wait = policy_ == WhenLocked::fail ? LockWait::no_wait : LockWait::skip;
   const auto lock_row = [&] {
-    Result<bool> found = execution.transaction().get_for_update(slots_.table->tree, key, buffer, wait,
-                                                                parts_left_out(execution, unwanted_parts_));
+    Result<bool> found = execution.transaction().get_for_update(
+        slots_.table->tree, key, buffer, engine_wait(), parts_left_out(execution, unwanted_parts_));
     if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
     return or_fail(std::move(found)) ? Found::yes : Found::no;
   };

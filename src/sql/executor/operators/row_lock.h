@@ -19,6 +19,8 @@
 //        engine, and passes a change of other columns. A table that has had no sharer, and that no foreign
 //        key refers to, is spared the holds: its removers only mark their locks, and a sharer waits for
 //        those.
+//   LR8. NOWAIT and SKIP LOCKED call a row locked only if that is known. Where a holder has too many locks to
+//        tell, they get a 40001, and all others wait.
 #pragma once
 
 #include <string>
@@ -93,7 +95,8 @@ class RowLock {
                            absl::FunctionRef<Found()> lock_row) const;
   RowLockMode mode_for(Execution& execution, Bytes key, const std::string& row) const;
   Found hold_key(Execution& execution, Bytes key, std::string& buffer) const;
-  Found await(Execution& execution, RowShares::Holder holder) const;
+  Found await(Execution& execution, RowShares::Conflict conflict) const;
+  LockWait engine_wait() const;
   bool was_erased_by_another(Execution& execution, Bytes key) const;
 
   TableSlots slots_;

@@ -259,6 +259,30 @@ TEST(Lateral, OnlyAChangeToWhatTheItemHasReadIsAConflict) {
             "0|2");
 }
 
+TEST(SkipLocked, ItDoesNotGuessBesideMoreSharesThanCanBeListed) {
+  with_engine(
+      [](TestEngine& engine) {
+        TestSession sharer(engine);
+        TestSession worker(engine);
+        const auto take = [&](std::string_view ids, std::string_view policy) {
+          return worker(fmt::format("SELECT count(*) FROM (SELECT FROM k WHERE id {} FOR UPDATE {}) taken",
+                                    ids, policy));
+        };
+        sharer.must("CREATE TABLE k (id int PRIMARY KEY); INSERT INTO k SELECT generate_series(1, 50100)");
+        sharer.must("BEGIN; SELECT FROM k WHERE id <= 33000 FOR KEY SHARE");
+        sharer.must("SAVEPOINT s; SELECT FROM k WHERE id BETWEEN 33001 AND 50000 FOR KEY SHARE");
+        EXPECT_EQ(take("> 50000", "SKIP LOCKED"), "40001");
+        EXPECT_EQ(take("> 50000", "NOWAIT"), "40001");
+        EXPECT_EQ(take("BETWEEN 32700 AND 33000", "SKIP LOCKED"), "0");
+        EXPECT_EQ(take("= 33000", "NOWAIT"), "55P03");
+        worker.start_blocked("SELECT id FROM k WHERE id = 50000 FOR UPDATE");
+        sharer.must("ROLLBACK TO s");
+        EXPECT_EQ(worker.finish(), "50000");
+        EXPECT_EQ(take("BETWEEN 32901 AND 33100", "SKIP LOCKED"), "100");
+      },
+      {.total_memory_bytes = 256 * KiB});
+}
+
 TEST(SkipLocked, ItWaitsForTheTableAndSkipsOnlyRows) {
   EXPECT_EQ(behind("CREATE INDEX ON k (v)", "SELECT id FROM k FOR UPDATE SKIP LOCKED"), "1;2;3");
   EXPECT_EQ(behind("CREATE INDEX ON k (v)", "SELECT (SELECT id FROM k LIMIT 1 FOR UPDATE NOWAIT)"), "1");

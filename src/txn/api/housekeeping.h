@@ -1,0 +1,21 @@
+// Ways to look at other transactions that do not raise the snapshot floor (G8 in engine/gate.h). They are for
+// the database's own work, which would otherwise raise it all the time, and tells no client what it has seen.
+#pragma once
+
+#include <vector>
+
+#include "spillway/transaction.h"
+
+namespace spillway::txn {
+
+struct Housekeeping {
+  // As Transaction::locks() and blockers(). Whoever does show these to a client calls observe_others() on
+  // that client's transaction.
+  static LockReport locks_of(const Transaction& transaction);
+  static std::vector<TransactionTag> blockers_of(const Transaction& transaction);
+
+  // For an object that only writes, and concludes nothing from its locks.
+  static void never_observe(Transaction& transaction);
+};
+
+}  // namespace spillway::txn
