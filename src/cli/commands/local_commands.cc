@@ -59,9 +59,9 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
       ->capture_default_str();
   add_count(command, "--port", settings.port, 1, UINT16_MAX, "The first of its ports, on loopback")
       ->capture_default_str();
-  add_count(command, "--memory-nodes", settings.memory_nodes, 0, 200, "How many memory nodes")
+  add_count(command, "--memory-nodes", settings.memory_nodes, 0, 256, "How many memory nodes")
       ->capture_default_str();
-  add_count(command, "--storage-nodes", settings.storage_nodes, 1, 32,
+  add_count(command, "--storage-nodes", settings.storage_nodes, 1, 64,
             "How many storage nodes; 3 of them keep the log, or all of 5")
       ->capture_default_str();
   add_count(command, "--standbys", settings.standbys, 0, 8, "How many database nodes beside the primary")

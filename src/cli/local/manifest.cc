@@ -33,6 +33,8 @@ namespace {
 
 constexpr std::string_view file_name = "cluster.json";
 constexpr const char* loopback = "127.0.0.1";
+// No zone has it, so any node's port is free there.
+constexpr const char* spare_loopback = "127.0.0.100";
 
 // Of the reference ledger, which --scale divides.
 constexpr uint64_t full_local_cache_bytes = 64 * GiB;
@@ -192,6 +194,10 @@ Result<NodeRecord> Manifest::add_node(NodeRecord node) {
   if (node.zone.empty() && settings().zones != 0) node.zone = emptiest_zone(node.kind);
   const std::string host = host_of(node.zone);
   ASSIGN_OR_RETURN(node.address, next_address(host));
+  if (node.kind == NodeKind::memory && is_short_of_ports()) {
+    node.monitor = {spare_loopback, node.address.port};
+    return contents_.nodes.emplace_back(std::move(node));
+  }
   // Clients and monitoring are in no zone. But etcd's second port is the one that the nodes call.
   ASSIGN_OR_RETURN(node.monitor, next_address(node.kind == NodeKind::etcd ? host : loopback));
   return contents_.nodes.emplace_back(std::move(node));
@@ -223,6 +229,13 @@ std::vector<std::string> Manifest::zones_for(NodeKind kind) const {
   return names;
 }
 
+// If each node took two, and a database node two more for clients and readers.
+bool Manifest::is_short_of_ports() const {
+  const size_t databases = settings().standbys + 1;
+  const size_t memory_nodes = settings().memory_nodes * zones_for(NodeKind::memory).size();
+  return 2 * (2 * databases + etcd_members(settings()) + settings().storage_nodes + memory_nodes) > max_ports;
+}
+
 std::string Manifest::emptiest_zone(NodeKind kind) const {
   const std::vector<NodeRecord> peers = nodes(kind);
   return std::ranges::min(zones_for(kind), {}, [&](const std::string& zone) {
@@ -238,8 +251,9 @@ std::string Manifest::host_of(const std::string& zone) const {
 Result<io::Address> Manifest::next_address(const std::string& host) {
   const size_t port = settings().port + contents_.ports_given;
   if (contents_.ports_given >= max_ports || port > UINT16_MAX) {
-    return error(Code::invalid_argument, "too many nodes: each takes two of the {} ports from --port {} up",
-                 max_ports, settings().port);
+    return error(Code::invalid_argument,
+                 "too many nodes: each takes one or two of the {} ports from --port {} up", max_ports,
+                 settings().port);
   }
   ++contents_.ports_given;
   return io::Address{host, static_cast<uint16_t>(port)};

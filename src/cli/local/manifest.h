@@ -94,6 +94,7 @@ class Manifest {
   Status give_read_ports();
   std::vector<std::string> zones() const;
   std::vector<std::string> zones_for(cluster::NodeKind kind) const;
+  bool is_short_of_ports() const;
   std::string emptiest_zone(cluster::NodeKind kind) const;
   std::string host_of(const std::string& zone) const;
   Result<io::Address> next_address(const std::string& host);
