@@ -36,6 +36,10 @@ target_link_libraries(sql_bench PRIVATE spillway_sql_testing benchmark::benchmar
 add_executable(blank_pages blank_pages/main.cc)
 target_link_libraries(blank_pages PRIVATE spillway_cli)
 
+add_executable(pump pump/main.cc pump/payment_redo.cc pump/pump.cc)
+target_include_directories(pump PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(pump PRIVATE spillway_cli $<$<NOT:$<BOOL:${SPILLWAY_SANITIZER}>>:mimalloc>)
+
 file(GLOB load_generator_sources RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} CONFIGURE_DEPENDS load_generator/*.cc)
 add_executable(load_generator ${load_generator_sources})
 spillway_compile_by_folder(load_generator "${load_generator_sources}")

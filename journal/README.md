@@ -190,6 +190,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [Refill, repair, backup and restore with 102 GiB on 61 machines](a-sixteenth-of-full-size.md)
 - [What the sizing guide rests on](sizing-measurements.md)
 - [The main job's results, run by run](results-over-time.md)
+- [The threads behind the log](log-threads.md)
 - [Winning back what the log's own thread cost](winning-back-the-log-thread.md)
 - [Workloads other than the yardstick](other-workloads.md)
 - [The engine without SQL](engine-benchmark.md)

@@ -12,6 +12,7 @@
 #include "backup/restore.h"
 #include "cli/admin/target.h"
 #include "cli/commands/decimal.h"
+#include "cluster/node/database_role.h"
 #include "io/real/cores.h"
 
 namespace spillway::cli {
@@ -39,10 +40,12 @@ class Commands {
   std::map<std::string, std::function<Status()>> actions_;
 };
 
+using StartDatabase = decltype(&cluster::start_database_role);
+
 void add_local_commands(Commands& commands);
 void add_operator_commands(Commands& commands);
 void add_backup_commands(Commands& commands);
-void add_node_commands(Commands& commands);
+void add_node_commands(Commands& commands, StartDatabase start_database);
 void add_credentials_command(Commands& commands);
 
 // Flags whose values are checked as they are read.

@@ -195,7 +195,7 @@ void give_the_tail_its_share(cluster::DatabaseSettings& settings) {
   settings.local_cache_bytes -= bytes - std::exchange(settings.log_tail_bytes, bytes);
 }
 
-Status run_database(DatabaseFlags& flags) {
+Status run_database(DatabaseFlags& flags, StartDatabase start_database) {
   flags.settings.directory = flags.process.directory;
   flags.settings.clients.listen = flags.process.self.clients;
   if (!flags.password_file.empty()) {
@@ -213,18 +213,18 @@ Status run_database(DatabaseFlags& flags) {
   return_freed_memory_promptly();
   reuse_buffers_of_database();
   return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
-    return cluster::start_database_role(environment, node, flags.settings);
+    return start_database(environment, node, flags.settings);
   });
 }
 
-void add_database(Commands& commands) {
+void add_database(Commands& commands, StartDatabase start_database) {
   const auto flags = std::make_shared<DatabaseFlags>();
   CLI::App& command = commands.add({node_group,
                                     "database",
                                     "Run a database node: the primary if it is elected, else a standby",
                                     {"spillway database --config /etc/spillway/spillway.toml --listen "
                                      "10.0.2.1:7000 --clients 0.0.0.0:5433"}},
-                                   [flags] { return run_database(*flags); });
+                                   [=] { return run_database(*flags, start_database); });
   cluster::DatabaseSettings& settings = flags->settings;
   add_process_flags(command, flags->process, NodeKind::database, io::MachineLimits::read().cores);
   add_cores(command, "--standby-cores", flags->process.standby_cores,
@@ -276,8 +276,8 @@ void add_database(Commands& commands) {
 
 }  // namespace
 
-void add_node_commands(Commands& commands) {
-  add_database(commands);
+void add_node_commands(Commands& commands, StartDatabase start_database) {
+  add_database(commands, start_database);
   add_memory(commands);
   add_storage(commands);
 }
