@@ -24,7 +24,7 @@ A slot that 0.3.0 had already revived cannot be recognised.
 ## Tests
 
 `test_a_consumer_that_reads_without_confirming_gets_an_error_for_good` and `test_a_slot_that_is_made_anew_refuses_the_position_of_the_old_one` in `test/operations/test_lost_slots.py`,
-and `FeedRecord.ThatOfTheFirstFormatKeepsItsSlotsAndTheirLosses`.
+and `FeedRecord.EverySlotOfTheFirstFormatIsLost`.
 
 ## Cost
 

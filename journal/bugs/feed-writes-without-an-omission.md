@@ -19,7 +19,7 @@ To lose all slots at the upgrade was rejected: it would stop every consumer, als
 ## What is left
 
 Under 0.3.0, "slot, write, publication" and "write, slot, publication" store the same slot, feed and publication. The second must stream, so the first does too, as it did under 0.3.0.
-Such a slot lacks that write if 0.3.0 made its publication too.
+Such a slot lacks that write if 0.3.0 made its publication too. So 0.5.0 [gives up all slots of 0.3.0](../trusting-no-earlier-version.md) after all.
 
 ## Tests
 

@@ -66,7 +66,7 @@ def test_a_cluster_opens_and_goes_on_with_its_backups_and_its_archive(old):
     with old_cluster(old) as cluster:
         with cluster:
             check(old, cluster, "archive")
-            if has_objects(old):
+            if has_definitions(old):  # The slots of 0.3.0 are lost.
                 check_feed(cluster)
             cluster.sql("INSERT INTO note (body) VALUES ('upgraded')")
             taken = cluster.run("backup", "--to", old / "backups" / "new", "--base", "incremental")

@@ -70,7 +70,7 @@ def test_repeated_omissions_take_little_room_and_every_slot_meets_one(unpublishe
     commits, bytes_of_one = 2000, 37
     with unpublished.connect() as writer:
         writer.execute(f"DO $$ BEGIN FOR i IN 1..{commits} LOOP UPDATE t SET n = i; COMMIT; END LOOP; END $$")
-        [(kept,)] = writer.execute("SELECT pg_wal_lsn_diff(spillway_feed_lsn(), confirmed_flush_lsn) FROM pg_replication_slots")
+        [(kept,)] = writer.execute("SELECT pg_wal_lsn_diff(pg_current_wal_lsn(), confirmed_flush_lsn) FROM pg_replication_slots")
         assert kept < commits * bytes_of_one / 4
         for statement in "UPDATE t SET n = 1", MAKE_SLOT.format("new"), "UPDATE t SET n = 2", "CREATE PUBLICATION q FOR ALL TABLES":
             writer.execute(statement)

@@ -165,7 +165,7 @@ def test_pg_recvlogical_goes_on_where_it_stopped(cluster, feed):
     receive("--create-slot", "--plugin=pgoutput")
     for number in range(3):
         cluster.sql(f"INSERT INTO t VALUES ({number}, 'word {number}')")
-        [(end,)] = cluster.sql("SELECT spillway_feed_lsn()")
+        [(end,)] = cluster.sql("SELECT pg_current_wal_lsn()")
         output = receive("--start", "--no-loop", "-f-", "-oproto_version=1", "-opublication_names=p", f"--endpos={end}")
         assert (output.count(b"word"), output.count(b"word %d" % number)) == (1, 1)
         eventually(lambda: cluster.sql("SELECT NOT active FROM pg_replication_slots WHERE slot_name = 'own'")[0][0])

@@ -139,6 +139,7 @@ void change_publication(const ast::PublicationStmt& statement, Execution& execut
       set_publication_options(publication, statement.options, execution);
       change_published_tables(publication, statement, session);
       if (old) exclude_writers(*old, publication, session);
+      if (is_new) session.block.captured_changes(session).note_new(publication);
       session.catalog.store(std::move(publication));
     }
   }

@@ -36,6 +36,12 @@ void CapturedChanges::follow(const Schema& old, const Schema& now) {
   }
 }
 
+void CapturedChanges::note_new(const Publication& publication) {
+  ReplicationSlots& slots = session_.workspace.replication_slots();
+  if (!strict_omissions_) strict_omissions_.emplace(slots.log());
+  slots.note_new(publication, *strict_omissions_);
+}
+
 void CapturedChanges::keep_description(DescriptionId id, Bytes description) {
   if (std::ranges::count(description_ids_, id) > 0) return;
   const auto refusal = MemoryRefusal::forbidden();  // These outlast a rollback to a savepoint.
@@ -135,6 +141,7 @@ void CapturedChanges::store() {
   const FeedLog::Reservation& place = reservation_.emplace(
       log, description_ids_, bytes() == 0 ? std::span(omissions_) : std::span<Omission>());
   if (place.tree() == TreeId{}) return;
+  if (session_.catalog.is_behind()) reservation_->note_old_schema();
 
   for (const Omission& omission : omissions_)
     append(omission.table, [&](Appender& out) { out.put(omission.action); });
@@ -165,6 +172,7 @@ Bytes CapturedChanges::store_pieces(const FeedHeader& header) {
 
 void CapturedChanges::end(TransactionEnd how) {
   kept_bytes_.reset();
+  strict_omissions_.reset();
   if (description_ids_.empty() && gaps_.is_empty()) return;
   gaps_.clear();
   if (reservation_ && how == TransactionEnd::committed) reservation_->note_commit();

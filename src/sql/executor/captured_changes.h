@@ -29,6 +29,8 @@ class CapturedChanges {
   // The session has gone from one committed schema to the other.
   void follow(const Schema& old, const Schema& now);
 
+  void note_new(const Publication& publication);
+
   // As in PublishedTable::action_of().
   void add_row(const PublishedTable& table, const Value* old_row, const Value* new_row);
   void add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity);
@@ -71,7 +73,8 @@ class CapturedChanges {
   std::string copied_descriptions_;  // One for each of those, with its size.
   std::string piece_;
   std::optional<FeedLog::Reservation> reservation_;
-  txn::NumberedRow row_;  // The one under its position.
+  std::optional<FeedLog::StrictOmissions> strict_omissions_;  // Once it has made a publication.
+  txn::NumberedRow row_;                                      // The one under its position.
 };
 
 }  // namespace spillway::sql

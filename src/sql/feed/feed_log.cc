@@ -73,14 +73,20 @@ FeedLog::Reservation::Reservation(FeedLog& log, std::span<const DescriptionId> d
   begin_ = FeedPosition{log.end_.last.load()};
   number_ = stripe.first_open + stripe.open.size();
   stripe.open.push_back(begin_);
-  if (!log.is_wanted_) return;
-  if (sole_omissions.empty()) {
+  if (!log.is_wanted_) {
+    ++stripe.open_unstored;
+    return;
+  }
+  if (sole_omissions.empty() || log.strict_omissions_ > 0) {
     log.end_round();
   } else {
     round_ = log.join_round();
     if (std::exchange(stripe.round, round_) != round_) stripe.omitted.clear();
     const auto is_stored = [&](const Omission& omission) { return stripe.omitted.contains(omission); };
-    if (std::ranges::all_of(sole_omissions, is_stored)) return;  // FL5.
+    if (std::ranges::all_of(sole_omissions, is_stored)) {  // FL5.
+      ++stripe.open_unstored;
+      return;
+    }
     omissions_.assign(sole_omissions.begin(), sole_omissions.end());
   }
   tree_ = log.segments_.back().tree;
@@ -99,6 +105,10 @@ FeedLog::Reservation::~Reservation() {
     stripe.described.insert(missing_.begin(), missing_.end());
   if (has_committed_ && round_ == stripe.round) stripe.omitted.insert(omissions_.begin(), omissions_.end());
   if (round_ == 0) log_.end_round();
+  if (tree_ == TreeId{}) {
+    --stripe.open_unstored;
+    stripe.last_unstored = FeedPosition{log_.end_.last.load()};
+  }
   stripe.open[number_ - stripe.first_open] = FeedPosition::endless;
   for (; !stripe.open.empty() && stripe.open.front() == FeedPosition::endless; ++stripe.first_open)
     stripe.open.pop_front();
@@ -111,12 +121,24 @@ std::string FeedLog::Reservation::name() const {
   return name;
 }
 
+FeedLog::StrictOmissions::StrictOmissions(FeedLog& log) : log_(log) {
+  const std::lock_guard held(log.stripes_);
+  ++log.strict_omissions_;
+  log.end_round();
+}
+
+FeedLog::StrictOmissions::~StrictOmissions() {
+  const std::lock_guard held(log_.stripes_);
+  --log_.strict_omissions_;
+}
+
 void FeedLog::resume(FeedPosition first_kept, FeedPosition end, std::deque<Segment> segments,
                      bool is_wanted) {
   CHECK(!is_wanted || !segments.empty());
   first_kept_ = first_kept;
   // The gap of stop_storing() may not have been recorded.
   end_.last = raw(end) + (is_wanted || segments.empty() ? 0 : 1);
+  stripes_.front().last_unstored = FeedPosition{end_.last.load()};  // As far as a new primary can tell.
   segments_ = std::move(segments);
   is_wanted_ = is_wanted;
 }
@@ -152,7 +174,7 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
     goes_on_.set();
   };
   std::unique_lock held(stripes_);
-  CHECK(!segments_.empty() && !is_paused_);
+  CHECK(is_wanted_ && !is_paused_);
   is_paused_ = true;
   const auto is_busy = [](const Stripe& stripe) { return !stripe.open.empty(); };
   const io::Deadline deadline = io::after(longest_standstill);
@@ -161,7 +183,6 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
     if (io::now() > deadline) return false;
     or_fail(io::sleep_for(time_between_looks));
   }
-  is_wanted_ = true;
   end_round();
   const FeedPosition position{end_.last.load()};
   held.unlock();
@@ -169,10 +190,31 @@ bool FeedLog::try_at_standstill(absl::FunctionRef<void(FeedPosition)> act) {
   return true;
 }
 
+void FeedLog::start_storing() {
+  const std::lock_guard held(stripes_);
+  CHECK(!segments_.empty());
+  is_wanted_ = true;
+}
+
 void FeedLog::stop_storing() {
   const std::lock_guard held(stripes_);
   const std::lock_guard no_draw(end_.latch);
   if (is_wanted_.exchange(false)) ++end_.last;
+}
+
+bool FeedLog::has_unstored_commit() const {
+  return std::ranges::any_of(stripes_, [](const Stripe& stripe) {
+    const std::lock_guard held(stripe.latch);
+    return stripe.open_unstored > 0;
+  });
+}
+
+FeedPosition FeedLog::leave_gap() {
+  const std::lock_guard held(stripes_);
+  const std::lock_guard no_draw(end_.latch);
+  const FeedPosition last = std::ranges::max_element(stripes_, {}, &Stripe::last_unstored)->last_unstored;
+  if (raw(last) == end_.last) ++end_.last;
+  return last;
 }
 
 uint64_t FeedLog::join_round() {

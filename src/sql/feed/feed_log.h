@@ -8,8 +8,10 @@
 //        may have the last transactions of the segment before.
 //   FL4. Commits on different workers write to only one common cache line, that of the log's end.
 //   FL5. A transaction that has only omissions stores nothing if the same were stored in this round. A round
-//        ends with every change, and whenever somebody learns a position. So no consumer can be between the
+//        ends with every change, and whenever a stream learns a position. So no stream can be between the
 //        two.
+//   FL6. A snapshot can be between them, and a commit stores nothing either while there is no slot. Snapshots
+//        before and after such a commit show one position. leave_gap() moves the end away from that.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -43,8 +45,7 @@ std::string to_string(FeedPosition position);
 // A transaction's bytes are this header, and then for each change its size, its DescriptionId and the change
 // (packed_change.h). They are stored in pieces, each with its number in the transaction before it. A short
 // transaction's only piece is under the position of its end. A longer one has a FeedPointer there, followed
-// by its Reservation::name(), by which its pieces are found. 0.3.0 put every piece under the position of its
-// end.
+// by its Reservation::name(), by which its pieces are found.
 struct FeedHeader {
   uint64_t bytes;  // With the header.
   int64_t commit_time;
@@ -93,6 +94,8 @@ class FeedLog {
     // Those that the transaction has to store too.
     std::span<const DescriptionId> missing_descriptions() const { return missing_; }
     void note_commit() { has_committed_ = true; }
+    // Its omissions may be older than a publication, so they must not stand for another transaction's.
+    void note_old_schema() { omissions_.clear(); }
 
    private:
     FeedLog& log_;
@@ -107,6 +110,18 @@ class FeedLog {
     std::vector<Omission> omissions_;
   };
 
+  // FL5 does not hold while one of these exists.
+  class StrictOmissions {
+   public:
+    explicit StrictOmissions(FeedLog& log);
+    StrictOmissions(const StrictOmissions&) = delete;
+    StrictOmissions& operator=(const StrictOmissions&) = delete;
+    ~StrictOmissions();
+
+   private:
+    FeedLog& log_;
+  };
+
   // Before any other call.
   void resume(FeedPosition first_kept, FeedPosition end, std::deque<Segment> segments, bool is_wanted);
 
@@ -116,11 +131,17 @@ class FeedLog {
   std::deque<Segment> segments() const;
 
   // Calls `act` at a moment when no transaction is committing, so that a snapshot holds just those before the
-  // position. Changes are stored from then on. False if commits would have had to wait too long for that.
+  // position. False if commits would have had to wait too long for that.
   bool try_at_standstill(absl::FunctionRef<void(FeedPosition)> act);
+  void start_storing();
   // It leaves a gap, so that the position of a consumer from before is not where a later slot starts.
   void stop_storing();
   bool is_storing() const { return is_wanted_; }
+
+  // Whether a commit that stores nothing is under way.
+  bool has_unstored_commit() const;
+  // FL6. It gives the last position at which a commit has stored nothing. The end is then beyond that.
+  FeedPosition leave_gap();
 
   // The tree is empty, and all segments but the last have ended.
   void begin_segment(TreeId tree);
@@ -136,6 +157,8 @@ class FeedLog {
     std::deque<FeedPosition> open;
     uint64_t first_open = 0;  // The number of that one.
     uint64_t first_of_last_segment = 0;
+    uint64_t open_unstored = 0;
+    FeedPosition last_unstored{};       // The log's end when such a reservation last ended.
     std::set<DescriptionId> described;  // In the last segment, by transactions that have committed.
     uint64_t round = 0;
     std::set<Omission> omitted;  // In that round, likewise.
@@ -155,6 +178,7 @@ class FeedLog {
   alignas(cache_line_bytes) FeedPosition first_kept_{};
   std::atomic<bool> is_wanted_ = false;
   bool is_paused_ = false;
+  uint32_t strict_omissions_ = 0;
   std::deque<Segment> segments_;
   uint64_t segments_begun_ = 0;
   mutable std::atomic<uint64_t> round_ = 0;  // Odd once somebody has joined it. It needs no latch.

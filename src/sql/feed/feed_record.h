@@ -3,13 +3,14 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "log/protocol/lineage.h"
+#include "spillway/transaction.h"
 #include "sql/feed/feed_log.h"
 
 namespace spillway::sql {
@@ -20,14 +21,23 @@ struct ReplicationSlot {
   // The id of the session that uses the slot. Nobody else may, for as long as that keeps the pointer.
   using Claim = std::shared_ptr<const int32_t>;
   // The numbers are stored.
-  enum class Loss : uint8_t { none, fell_behind, restore, repair, damage, old_copy, unproven_release };
+  enum class Loss : uint8_t {
+    none,
+    fell_behind,
+    restore,
+    repair,
+    damage,
+    old_copy,
+    unproven_release,
+    old_version
+  };
 
   bool is_lost() const { return loss != Loss::none; }
 
   std::string name;
   ObjectId database{};
   bool is_temporary = false;  // It goes with its claim, and is not stored.
-  FeedPosition start{};       // Where it was made. Zero if that was before 0.4.0.
+  FeedPosition start{};       // Where it was made. Zero if 0.3.0 made it.
   FeedPosition confirmed{};
   // RP7. No consumer of this log can have come further.
   FeedPosition furthest_sent = FeedPosition::endless;
@@ -35,23 +45,21 @@ struct ReplicationSlot {
   Claim::weak_type claim = {};
 };
 
-// The part of the feed that 0.3.0 wrote, which has no trace of the changes that no publication had.
-struct OldBacklog {
-  FeedPosition end{};
-  std::set<std::pair<ObjectId, std::string>> publications;  // All that there were then, with their databases.
-};
-
 struct FeedRecord {
   std::string encode() const;
-  // It also reads the record of 0.3.0. Fails with XX001.
+  // It also reads the records of 0.3.0 and 0.4.0. Fails with XX001.
   static FeedRecord decode(Bytes bytes);
+  static std::string key();
+
+  // Moves `end`, and that of each open segment, to the last commit that the view shows.
+  void find_end(const View& view);
 
   // Of one database, or of all.
   void lose_slots(ReplicationSlot::Loss why, std::optional<ObjectId> database = std::nullopt);
   // Drops the segments that end there or before, and loses the slots that need them.
   void drop_segments_until(FeedPosition position, ReplicationSlot::Loss why);
 
-  std::optional<log::TimelineId> history;  // Of the log that it was written to. 0.3.0 did not record that.
+  log::TimelineId history{};  // Of the log that it was written to.
   log::TimelineId timeline{};
   std::string unproven_release;  // That note of the engine, at the time.
   uint64_t room_bytes = 0;       // See DiskRoom.
@@ -59,8 +67,13 @@ struct FeedRecord {
   FeedPosition end{};
   std::vector<TreeId> trees;
   std::vector<FeedLog::Segment> segments;
-  OldBacklog old_backlog;
+  // RP9. For each new publication, the last position at which a commit before it has stored nothing.
+  std::map<ObjectId, FeedPosition> unstored_before;
   std::vector<ReplicationSlot> slots;
 };
+
+// The position of that snapshot or of a new one, on a primary or a standby. The snapshot shows every commit
+// that ends there or before, and none that ends later.
+FeedPosition feed_position_of(Database& database, std::optional<Snapshot> snapshot = std::nullopt);
 
 }  // namespace spillway::sql

@@ -54,8 +54,7 @@ struct TableDescription {
 
   Relation own;    // Neither has messages if no publication has the table.
   Relation whole;  // The partitioned table, for a partition.
-  // One for each publication of its time, without actions if that left the table out. 0.3.0 listed only
-  // those that had the table, so the others count as younger.
+  // One for each publication of its time, without actions if that left the table out.
   std::vector<Listing> listings;
   bool is_unlogged = false;
 };

@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"
-#include "sql/catalog/records.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/name.h"
 #include "txn/api/database_parts.h"
@@ -27,19 +26,6 @@ constexpr uint64_t least_gap_bytes = uint64_t{1} << 48;
 // So that the record of an idle database does not change with every reading.
 constexpr uint64_t unit_of_recorded_room_bytes = GiB;
 
-std::string key_of_slots() { return record_key(RecordKind::replication_slots, {}); }
-
-FeedPosition last_end_in(TreeId segment, Transaction& transaction) {
-  FeedPosition last{};
-  for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
-    const std::string begin = piece_key(stripe, start_of_feed);
-    const std::string end = piece_key(stripe, FeedPosition::endless);
-    Cursor cursor = or_fail(transaction.scan(segment, {begin, end}, Direction::backward));
-    if (or_fail(cursor.next())) last = std::max(last, end_of_piece(cursor.key()));
-  }
-  return last;
-}
-
 void check_slot_name(std::string_view name) {
   if (name.empty() || name.size() > max_name_bytes ||
       name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") != std::string_view::npos)
@@ -57,11 +43,7 @@ void abandon_feed(FeedRecord& record, SlotLoss why, log::TimelineId timeline) {
 
 // False if the feed is damaged.
 bool find_end_of_feed(FeedRecord& record, Transaction& transaction) try {
-  for (FeedLog::Segment& segment : record.segments) {
-    if (segment.end == FeedPosition::endless)
-      segment.end = std::max(record.end, last_end_in(segment.tree, transaction));
-    record.end = std::max(record.end, segment.end);
-  }
+  record.find_end(or_fail(transaction.view()));
   return true;
 } catch (const SqlError& error) {
   if (error.state != sqlstate::data_corrupted) throw;
@@ -70,13 +52,10 @@ bool find_end_of_feed(FeedRecord& record, Transaction& transaction) try {
   return false;
 }
 
-// The byte after the last change stands for the writes that have followed it without a trace.
-OldBacklog old_backlog_until(FeedPosition last_change, const Schema& schema) {
-  OldBacklog backlog{FeedPosition{raw(last_change) + 1}};
-  for (const Object* object : schema.objects()) {
-    if (object->as<Publication>() != nullptr) backlog.publications.emplace(object->parent, object->name);
-  }
-  return backlog;
+// The client's own transaction is not in doubt.
+[[noreturn]] void fail_as_side_commit(const SqlError& error) {
+  if (error.state != sqlstate::transaction_resolution_unknown) throw error;
+  fail(as_side_commit({Code::outcome_unknown, error.message}));
 }
 
 std::string_view explain_loss(SlotLoss loss) {
@@ -93,6 +72,8 @@ std::string_view explain_loss(SlotLoss loss) {
       return "the database has gone back to an old copy of its log";
     case SlotLoss::unproven_release:
       return "a page was released without proof";
+    case SlotLoss::old_version:
+      return "version 0.3.0 made it, and did not record every write";
     case SlotLoss::none:
       break;
   }
@@ -101,7 +82,7 @@ std::string_view explain_loss(SlotLoss loss) {
 
 }  // namespace
 
-void ReplicationSlots::open(Database& database, const Schema& schema) {
+void ReplicationSlots::open(Database& database) {
   database_ = &database;
   const log::Lineage lineage = txn::DatabaseParts::lineage_of(database);
   history_ = lineage.history;
@@ -110,7 +91,7 @@ void ReplicationSlots::open(Database& database, const Schema& schema) {
       txn::Note::unproven_release, io::after(std::chrono::seconds(30))));
   Transaction transaction(database);
   or_fail(transaction.begin({.isolation = Isolation::snapshot, .read_only = true}));
-  if (!or_fail(transaction.get(first_tree, key_of_slots(), recorded_))) {
+  if (!or_fail(transaction.get(first_tree, FeedRecord::key(), recorded_))) {
     recorded_end_ = start_of_feed;
     return log_.resume(start_of_feed, start_of_feed, {}, /*is_wanted=*/false);
   }
@@ -124,9 +105,7 @@ void ReplicationSlots::open(Database& database, const Schema& schema) {
   SlotLoss loss = loss_since(found, lineage);
   if (!find_end_of_feed(found, transaction) && loss == SlotLoss::none) loss = SlotLoss::damage;
   transaction.rollback();
-  const bool has_old_slots = !found.history && !found.slots.empty();
-  old_backlog_ = has_old_slots ? old_backlog_until(found.end, schema) : found.old_backlog;
-  found.end = std::max(found.end, old_backlog_.end);
+  unstored_before_ = found.unstored_before;
   const bool has_slots_of_other_timeline = found.timeline != timeline_ && !found.slots.empty();
   for (ReplicationSlot& slot : found.slots) {
     if (has_slots_of_other_timeline) slot.furthest_sent = std::min(slot.furthest_sent, found.end);
@@ -137,7 +116,7 @@ void ReplicationSlots::open(Database& database, const Schema& schema) {
   adopt_slots(found.slots);
   log_.resume(found.first_kept, found.end, {found.segments.begin(), found.segments.end()},
               !std::ranges::all_of(found.slots, &ReplicationSlot::is_lost));
-  if (!is_abandoned && !has_slots_of_other_timeline && !has_old_slots) return;
+  if (!is_abandoned && !has_slots_of_other_timeline) return;
   has_unrecorded_verdict_ = true;
   try {
     record([](FeedRecord&) {});
@@ -151,13 +130,11 @@ void ReplicationSlots::record_verdict() try {
   const std::unique_lock alone = take_turn();
   if (has_unrecorded_verdict_) record([](FeedRecord&) {});
 } catch (const SqlError& error) {
-  if (error.state != sqlstate::transaction_resolution_unknown) throw;
-  fail(as_side_commit({Code::outcome_unknown, error.message}));
+  fail_as_side_commit(error);
 }
 
 SlotLoss ReplicationSlots::loss_since(const FeedRecord& record, const log::Lineage& lineage) const {
-  if (record.history ? record.history != history_ : txn::DatabaseParts::has_begun_history(*database_))
-    return SlotLoss::restore;
+  if (record.history != history_) return SlotLoss::restore;
   if (lineage.has_gone_back_since(record.timeline)) return SlotLoss::old_copy;
   return record.unproven_release == unproven_release_ ? SlotLoss::none : SlotLoss::unproven_release;
 }
@@ -178,6 +155,25 @@ void ReplicationSlots::require_reachable_log() const {
     fail(Status(Code::unavailable, "replication slots cannot be changed while the log's keepers are away"));
 }
 
+void ReplicationSlots::prepare_start() try {
+  log_.leave_gap();
+  if (log_.settled() == recorded_end_) return;
+  require_reachable_log();
+  const std::unique_lock alone = take_turn();
+  record([](FeedRecord&) {});
+} catch (const SqlError& error) {
+  // A consumer must be able to read its backlog while nothing can be written.
+  if (!error.state.code.starts_with("53")) throw;
+}
+
+// It ends, since no more begin while changes are stored and the guard lasts.
+void ReplicationSlots::await_unstored_commits(const FeedLog::StrictOmissions&) const {
+  while (log_.is_storing() && log_.has_unstored_commit()) {
+    or_fail(io::sleep_for(std::chrono::milliseconds(1)));
+    check_for_interrupts();
+  }
+}
+
 FeedPosition ReplicationSlots::create(ReplicationSlot slot, absl::FunctionRef<void()> at_start) {
   check_slot_name(slot.name);
   const std::unique_lock alone = take_turn();
@@ -190,6 +186,12 @@ FeedPosition ReplicationSlots::create(ReplicationSlot slot, absl::FunctionRef<vo
 
   const auto refusal = MemoryRefusal::forbidden();
   begin_segment_if_due();
+  // RP9. The gap is recorded first, so that the slot's own snapshot shows its start.
+  const FeedLog::StrictOmissions guard(log_);
+  log_.start_storing();
+  await_unstored_commits(guard);
+  log_.leave_gap();
+  write_record([](FeedRecord&) {});
   const auto start = [&](FeedPosition position) {
     at_start();
     slot.start = slot.confirmed = position;
@@ -253,24 +255,26 @@ void ReplicationSlots::require_changes_after(std::string_view name, FeedPosition
 }
 
 // RP9.
-void ReplicationSlots::require_omissions_for(const ReplicationSlot& slot, FeedPosition start,
-                                             const std::string& publication) const {
-  if (start >= old_backlog_.end || old_backlog_.publications.contains({slot.database, publication})) return;
-  SqlError error(
-      sqlstate::object_not_in_prerequisite_state,
-      fmt::format(R"(publication "{}" may lack changes, since it did not exist before the upgrade at {})",
-                  publication, to_string(old_backlog_.end)));
-  error.hint = "Copy the tables anew with a new slot, or start at that position to do without those changes.";
+void ReplicationSlots::require_complete_from(FeedPosition position, const Publication& publication) const {
+  const std::lock_guard held(mutex_);
+  const auto unstored = unstored_before_.find(publication.id);
+  if (unstored == unstored_before_.end() || position > unstored->second) return;
+  SqlError error(sqlstate::object_not_in_prerequisite_state,
+                 fmt::format(R"(publication "{}" may lack changes, since it did not exist at {})",
+                             publication.name, to_string(position)));
+  error.hint = fmt::format("Copy the tables anew, or start at {} to do without those changes.",
+                           to_string(FeedPosition{raw(unstored->second) + 1}));
   throw error;
 }
 
 void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition position,
-                                      std::span<const std::string> publications) {
+                                      std::span<const Publication* const> publications) {
   require_changes_after(slot.name, position);
   if (position > log_.settled())
     fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
          to_string(position));
-  if (position > slot.furthest_sent) {
+  // A few bytes more hold no commit. They are the gaps of RP9.
+  if (position > slot.furthest_sent && raw(position) - raw(slot.furthest_sent) > sizeof(FeedHeader)) {
     SqlError error(
         sqlstate::object_not_in_prerequisite_state,
         fmt::format(
@@ -280,8 +284,9 @@ void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition 
         "If a copy of the storage nodes' directories was put back, drop the slot and copy the tables anew.";
     throw error;
   }
-  for (const std::string& publication : publications)
-    require_omissions_for(slot, std::max(position, slot.confirmed), publication);
+  if (position > slot.confirmed) {
+    for (const Publication* publication : publications) require_complete_from(position, *publication);
+  }
   if (slot.furthest_sent == FeedPosition::endless) return;
   const std::unique_lock alone = take_turn();
   record([&](FeedRecord& next) {
@@ -289,6 +294,16 @@ void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition 
       if (each.name == slot.name) each.furthest_sent = FeedPosition::endless;
     }
   });
+}
+
+void ReplicationSlots::note_new(const Publication& publication, const FeedLog::StrictOmissions& guard) try {
+  if (!log_.is_storing()) return;  // Any slot will start later.
+  await_unstored_commits(guard);
+  const std::unique_lock alone = take_turn();
+  const FeedPosition unstored = log_.leave_gap();
+  record([&](FeedRecord& next) { next.unstored_before[publication.id] = unstored; });
+} catch (const SqlError& error) {
+  fail_as_side_commit(error);
 }
 
 void ReplicationSlots::note_dropped(const Publication& publication) {
@@ -367,6 +382,7 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
     for (const ReplicationSlot& slot : next.slots) {
       if (!slot.is_lost()) needed = std::min(needed, slot.confirmed);
     }
+    std::erase_if(next.unstored_before, [needed](const auto& entry) { return entry.second <= needed; });
     const FeedPosition allowed{raw(next.end) - std::min(raw(next.end), limit_bytes)};  // RP4.
     next.drop_segments_until(std::max(needed, allowed), SlotLoss::fell_behind);
   });
@@ -419,8 +435,14 @@ void ReplicationSlots::make_empty(TreeId tree) {
   empty_trees_.insert(tree);
 }
 
-// If the commit fails, the next primary may still find this record. So nothing is given up that either needs.
 void ReplicationSlots::record(absl::FunctionRef<void(FeedRecord&)> change) {
+  const auto refusal = MemoryRefusal::forbidden();
+  write_record(change);
+  if (std::ranges::all_of(all(), &ReplicationSlot::is_lost)) log_.stop_storing();
+}
+
+// If the commit fails, the next primary may still find this record. So nothing is given up that either needs.
+void ReplicationSlots::write_record(absl::FunctionRef<void(FeedRecord&)> change) {
   const auto refusal = MemoryRefusal::forbidden();
   const ChargedTo nobody(nullptr);
   Transaction transaction(*database_);
@@ -435,24 +457,27 @@ void ReplicationSlots::record(absl::FunctionRef<void(FeedRecord&)> change) {
                   .end = log_.settled(),
                   .trees = trees_,
                   .segments = {segments.begin(), segments.end()},
-                  .old_backlog = old_backlog_,
+                  .unstored_before = unstored_before_,
                   .slots = all()};
   while (next.trees.size() < feed_trees) next.trees.push_back(or_fail(transaction.create_tree()));
   change(next);
   std::string bytes = next.encode();
-  if (bytes != std::exchange(recorded_, {})) or_fail(transaction.put(first_tree, key_of_slots(), bytes));
+  if (bytes != std::exchange(recorded_, {})) or_fail(transaction.put(first_tree, FeedRecord::key(), bytes));
   or_fail(transaction.commit());
 
   recorded_ = std::move(bytes);
   has_unrecorded_verdict_ = false;
   recorded_end_ = next.end;
   trees_ = next.trees;
+  {
+    const std::lock_guard held(mutex_);
+    unstored_before_ = next.unstored_before;
+  }
   adopt_slots(next.slots);  // First, since a reader that misses a segment must find its slot lost.
   for (const FeedLog::Segment& segment : segments) {
     if (segment.tree == next.segments.front().tree) break;
     log_.drop_first_segment();
   }
-  if (std::ranges::all_of(next.slots, &ReplicationSlot::is_lost)) log_.stop_storing();
   for (const ReplicationSlot& slot : next.slots)
     CHECK(slot.is_lost() || (slot.confirmed >= log_.first_kept() && log_.is_storing()));  // RP1 and RP5.
 }

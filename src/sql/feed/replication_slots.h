@@ -4,7 +4,7 @@
 //        commit on.
 //   RP2. A segment is in the record before a change is in it, and leaves it before its tree is emptied.
 //   RP3. A consumer is told only positions that no later primary gives out again: the end of a durable
-//        transaction, or recorded_end().
+//        transaction, or a recorded end.
 //   RP4. The log has a limit. Beyond it the oldest changes go, and a slot that needed them is lost.
 //   RP5. A slot that cannot give every change after its position is lost, and nothing undoes that.
 //   RP6. A slot is made, lost or dropped in the record first, and only then in memory. So no failover takes
@@ -13,7 +13,9 @@
 //        until a slot is streamed again, a consumer that has come beyond the timeline's start is refused.
 //   RP8. Nothing is added to the feed before what open() has found is recorded. From a later end, the next
 //        primary would not come to the same verdict.
-//   RP9. The backlog of 0.3.0 is not given for a publication that was made since.
+//   RP9. A stream from a snapshot's position skips no commit that the snapshot lacks. Some commits store
+//        nothing (FL6), so each new slot and each new publication begins beyond their positions. A consumer
+//        that asks to skip ahead to one of those is refused.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -39,7 +41,7 @@ namespace spillway::sql {
 class ReplicationSlots {
  public:
   // Before any other call. It succeeds even if nothing can be written.
-  void open(Database& database, const Schema& schema);
+  void open(Database& database);
   FeedLog& log() { return log_; }
   FeedLog& log_for_commit() {
     if (has_unrecorded_verdict_) [[unlikely]]
@@ -48,6 +50,8 @@ class ReplicationSlots {
   }
   DiskRoom& disk_room() { return disk_room_; }
   FeedPosition recorded_end() const { return recorded_end_; }
+  // So that a slot which is made before the next commit starts at the position that snapshots show.
+  void prepare_start();
 
   // It fails at once in an outage, where waiting for a refusal would take seconds.
   void require_reachable_log() const;
@@ -61,11 +65,13 @@ class ReplicationSlots {
   void require_changes_after(std::string_view name, FeedPosition position) const;
   // The same before a stream begins there, and it applies RP7 and RP9.
   void admit_consumer(const ReplicationSlot& slot, FeedPosition position,
-                      std::span<const std::string> publications);
+                      std::span<const Publication* const> publications);
   // It is recorded by the next tidy(). A lost slot stays where it is.
   void confirm(std::string_view name, FeedPosition position);
   std::vector<ReplicationSlot> all() const;
 
+  // RP9. The guard must last until the transaction that makes the publication has ended.
+  void note_new(const Publication& publication, const FeedLog::StrictOmissions& guard);
   // Writers from before the drop of a publication may still be open, and a new slot has to wait for them.
   void note_dropped(const Publication& publication);
   // It has the tables of all those of the database.
@@ -87,9 +93,11 @@ class ReplicationSlots {
   std::unique_lock<io::Mutex> take_turn();
   // RP6. Memory follows the record once that is durable.
   void record(absl::FunctionRef<void(FeedRecord&)> change);
+  // The same, but changes go on being stored even if no slot wants them.
+  void write_record(absl::FunctionRef<void(FeedRecord&)> change);
   void record_verdict();
-  void require_omissions_for(const ReplicationSlot& slot, FeedPosition start,
-                             const std::string& publication) const;
+  void await_unstored_commits(const FeedLog::StrictOmissions& guard) const;
+  void require_complete_from(FeedPosition position, const Publication& publication) const;
   void adopt_slots(const std::vector<ReplicationSlot>& recorded);
   void begin_segment_if_due();
   void begin_segment();
@@ -99,7 +107,6 @@ class ReplicationSlots {
   spillway::log::TimelineId history_{};
   spillway::log::TimelineId timeline_{};
   std::string unproven_release_;
-  OldBacklog old_backlog_;
   std::atomic<bool> has_unrecorded_verdict_ = false;  // RP8.
   FeedLog log_;
   DiskRoom disk_room_;
@@ -117,6 +124,7 @@ class ReplicationSlots {
   mutable std::mutex mutex_;
   std::map<std::string, ReplicationSlot, std::less<>> slots_;
   std::map<ObjectId, Publication> dropped_;
+  std::map<ObjectId, FeedPosition> unstored_before_;  // As in the record. It changes only under both mutexes.
 };
 
 }  // namespace spillway::sql

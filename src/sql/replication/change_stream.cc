@@ -141,14 +141,16 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   if (slot.database != session.search_path().database())
     fail(sqlstate::object_not_in_prerequisite_state,
          R"(replication slot "{}" was not created in this database)", name);
-  slots.admit_consumer(slot, start, publications);
+  slots.require_changes_after(name, start);  // It says more than a publication that is missing.
   FeedReader::Publications definitions;
+  std::vector<const Publication*> wanted;
   for (const std::string& publication : publications) {
     const Schema& schema = *session.catalog.schema();
     const Publication* found = find_publication(schema, slot.database, publication);
     if (found == nullptr) fail(sqlstate::undefined_object, R"(publication "{}" does not exist)", publication);
-    definitions.emplace(publication, *found);
+    wanted.push_back(&definitions.emplace(publication, *found).first->second);
   }
+  slots.admit_consumer(slot, start, wanted);
   // It runs for months, so it is no transaction and has no timeout.
   session.block.rollback();
   session.transaction.begin_statement();

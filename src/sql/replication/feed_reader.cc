@@ -123,8 +123,8 @@ void FeedReader::read_segments(std::span<const FeedLog::Segment> segments, FeedP
     tree_ = first->tree;
     if (Decoder(cursor.value()).get<uint32_t>() == FeedPointer().mark) {
       follow_pointer(first->next, cursor.value());
-    } else if (!take_piece(first->next, cursor.value())) {
-      return;
+    } else {
+      take_piece(first->next, cursor.value());
     }
     if (read_bytes_ >= feed_batch_bytes) return;
     if (or_fail(cursor.next())) {
@@ -148,24 +148,20 @@ void FeedReader::follow_pointer(FeedPosition end, Bytes value) {
   do {
     check_for_interrupts();
     const FeedPosition end_of_this = std::min(end, FeedPosition{begin + ++number * feed_piece_bytes});
-    if (!or_fail(pieces.next()) || !take_piece(end_of_this, pieces.value())) fail_damaged_feed();
+    if (!or_fail(pieces.next())) fail_damaged_feed();
+    take_piece(end_of_this, pieces.value());
   } while (scanned_ < end && read_bytes_ < feed_batch_bytes);
 }
 
-bool FeedReader::take_piece(FeedPosition end, Bytes value) {
+void FeedReader::take_piece(FeedPosition end, Bytes value) {
   read_bytes_ += value.size();
   Decoder in(value);
   const uint64_t number = in.get<uint32_t>();
   const uint64_t begin = raw(end) - (value.size() - sizeof(uint32_t));
   if (end_ > scanned_) {
     if (begin != raw(scanned_) || number == 0) fail_damaged_feed();
-  } else if (number > 0) {
-    // The consumer has confirmed a part of a transaction.
-    const FeedPosition first{begin - number * feed_piece_bytes};
-    if (end_ != FeedPosition{} || first >= scanned_) fail_damaged_feed();
-    scanned_ = first;
-    return false;
   } else {
+    if (number > 0) fail_damaged_feed();
     header_ = in.get<FeedHeader>();
     end_ = FeedPosition{begin + header_.bytes};
     position_ = FeedPosition{begin + sizeof header_};
@@ -196,11 +192,10 @@ bool FeedReader::take_piece(FeedPosition end, Bytes value) {
   } else if (taken < pending.size()) {
     unread_ = pending.substr(taken);
   }
-  if (end < end_) return true;
+  if (end < end_) return;
   if (!unread_.empty()) fail_damaged_feed();
   if (std::exchange(has_begun_, false)) add_commit();
   reached_ = end;
-  return true;
 }
 
 // A change may take most of a session's memory, so it is held only once, in a buffer that does not double.

@@ -56,8 +56,7 @@ class FeedReader {
   void read_segments(std::span<const FeedLog::Segment> segments, FeedPosition until);
   // It stops early if the batch is full.
   void follow_pointer(FeedPosition end, Bytes value);
-  // False if it is no first piece, and the reader has to go back to that.
-  bool take_piece(FeedPosition end, Bytes value);
+  void take_piece(FeedPosition end, Bytes value);
   void make_room_for_next_change();
   void take_change(Bytes change);
   void announce(KnownTable& table);

@@ -145,7 +145,8 @@ void ReplicationCommands::answer(const std::vector<ResultColumn>& columns, const
 
 void ReplicationCommands::identify_system(Words& words) {
   words.expect_end();
-  const std::string position = to_string(session_.workspace.replication_slots().recorded_end());
+  session_.workspace.replication_slots().prepare_start();
+  const std::string position = to_string(feed_position_of(session_.catalog.catalog().database()));
   answer({{"systemid", TypeId::text},
           {"timeline", TypeId::int4},
           {"xlogpos", TypeId::text},

@@ -88,7 +88,7 @@ void Engine::load(io::Environment& environment, const EngineOptions& options) {
   };
   repairs_ = std::make_unique<Repairs>(RebuildTools{*catalog_, *workspace_, *sessions_, new_runner});
   or_fail(catalog_->server_defaults().reload(database_));
-  workspace_->replication_slots().open(database_, *catalog_->current());
+  workspace_->replication_slots().open(database_);
   if (!options.has_witnesses || !environment.credentials().keyring) or_fail(seal().settle({}));
 }
 

@@ -15,8 +15,12 @@ int64_t start_time() {
   return timestamp_from_unix_micros(start_of_process.time_since_epoch() / std::chrono::microseconds(1));
 }
 
-int64_t current_position(Call call) {
-  return static_cast<int64_t>(Execution::of(call.context).transaction().visible_position());
+// It is no pg_lsn, since all of those count the change feed.
+int64_t log_position(Call call) {
+  Transaction& transaction = Execution::of(call.context).transaction();
+  const LogPosition position = transaction.visible_position();
+  transaction.depend_on(position);
+  return static_cast<int64_t>(position);
 }
 
 Numeric bytes_between(int64_t later, int64_t earlier) { return subtract(Numeric{later}, Numeric{earlier}); }
@@ -26,10 +30,9 @@ Numeric bytes_between(int64_t later, int64_t earlier) { return subtract(Numeric{
 Routines monitoring_routines() {
   using enum TypeId;
   return {
-      {"pg_current_wal_flush_lsn", {}, pg_lsn, strict<current_position>, Stability::volatile_call},
-      {"pg_current_wal_lsn", {}, pg_lsn, strict<current_position>, Stability::volatile_call},
       {"pg_postmaster_start_time", {}, timestamp_tz, strict<start_time>, Stability::stable},
       {"pg_wal_lsn_diff", {pg_lsn, pg_lsn}, numeric, strict<bytes_between>},
+      {"spillway_log_position", {}, int8, strict<log_position>, Stability::volatile_call},
   };
 }
 

@@ -3,6 +3,8 @@
 #include <array>
 #include <vector>
 
+#include "base/memory_account.h"
+#include "sql/catalog/engine_errors.h"
 #include "sql/catalog/publication.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/workspace.h"
@@ -70,8 +72,18 @@ std::string_view drop_slot(Call call, std::string_view name) {
   return "";
 }
 
-Value end_of_feed(Call call) {
-  return as_lsn(Execution::of(call.context).workspace().replication_slots().log().settled());
+// That of the statement's snapshot, so that a stream from there has just what the snapshot lacks (RP9).
+Value current_position(Call call) {
+  const Execution& execution = Execution::of(call.context);
+  reject(execution.has_helpers(), "a position of the change feed in a change of a table");
+  const View view = execution.has_view() ? execution.view().share() : or_fail(execution.transaction().view());
+  const auto refusal = MemoryRefusal::forbidden();
+  return as_lsn(
+      feed_position_of(execution.session().catalog.catalog().database(), or_fail(view.export_snapshot())));
+}
+
+Value replayed_position(Call call) {
+  return call.host().setting("in_hot_standby") == "on" ? current_position(call) : Value::null();
 }
 
 }  // namespace
@@ -152,6 +164,9 @@ Routines publication_routines() {
        .evaluator = strict<create_logical_slot>,
        .stability = each_time,
        .outputs = {{"slot_name", name}, {"lsn", pg_lsn}}},
+      {"pg_current_wal_flush_lsn", {}, pg_lsn, strict<current_position>, each_time},
+      {"pg_current_wal_insert_lsn", {}, pg_lsn, strict<current_position>, each_time},
+      {"pg_current_wal_lsn", {}, pg_lsn, strict<current_position>, each_time},
       {"pg_drop_replication_slot", {name}, void_type, strict<drop_slot>, each_time},
       {.name = "pg_get_publication_tables",
        .parameters = {text},
@@ -161,8 +176,10 @@ Routines publication_routines() {
        .generator = array_elements,
        .outputs = {{"relid", oid}, {"attrs", int2_vector}, {"qual", text}}},
       {"pg_get_replica_identity_index", {regclass}, oid, strict<replica_identity_index>, Stability::stable},
+      {"pg_last_wal_receive_lsn", {}, pg_lsn, strict<replayed_position>, each_time},
+      {"pg_last_wal_replay_lsn", {}, pg_lsn, strict<replayed_position>, each_time},
       {"pg_relation_is_publishable", {regclass}, boolean, strict<is_publishable>, Stability::stable},
-      {"spillway_feed_lsn", {}, pg_lsn, strict<end_of_feed>, each_time},
+      {"spillway_feed_lsn", {}, pg_lsn, strict<current_position>, each_time},
   };
 }
 

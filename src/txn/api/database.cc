@@ -68,11 +68,6 @@ log::Lineage txn::DatabaseParts::lineage_of(const Database& database) {
   return database.parts_->backend->lineage();
 }
 
-bool txn::DatabaseParts::has_begun_history(const Database& database) {
-  const log::Lineage lineage = lineage_of(database);
-  return lineage.has_begun_within(log::room_kept_for_markers, database.parts_->backend->tail().start());
-}
-
 Lsn txn::DatabaseParts::durable_end_of(const Database& database) {
   return database.parts_->backend->tail().durable();
 }

@@ -34,8 +34,6 @@ struct DatabaseParts {
   }
   static void set_other_pool(Database& database, const std::vector<memory::Member>& nodes);
   static log::Lineage lineage_of(const Database& database);
-  // Whether it is the first to write more than markers to a log that has been created or restored.
-  static bool has_begun_history(const Database& database);
   static Lsn durable_end_of(const Database& database);
   static storage::SharedPlacement placement_of(const Database& database) {
     return database.parts_->backend->placement();

@@ -125,7 +125,7 @@ Status SqlClients::check_slot_is_lost(Session& session) {
   ASSIGN_OR_RETURN(
       const std::string replies,
       run(session,
-          "SELECT wal_status, pg_wal_lsn_diff(spillway_feed_lsn(), confirmed_flush_lsn) > 1048576 "
+          "SELECT wal_status, pg_wal_lsn_diff(pg_current_wal_lsn(), confirmed_flush_lsn) > 1048576 "
           "FROM pg_replication_slots"));
   if (replies.find(",t)") == std::string::npos)
     model_.violate(fmt::format("N7: a consumer that is not far behind was refused: {:.200}", replies));
