@@ -140,6 +140,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How are JSON, enums and domains held?](types-for-schemas.md) | As text; as a rank with its label; as checks on a column |
 | [How does a statement find its partition?](partitions.md) | It is planned once for the table, under one lock, and routed when it runs |
 | [Where does the change feed come from?](change-feed.md) | Each commit stores its changes in a tree, as in an outbox |
+| [Which position does SQL show?](one-scale-of-positions.md) | That of the change feed, as the statement's snapshot has it |
+| [What may an upgrade take for granted?](trusting-no-earlier-version.md) | Nothing: it reads every table once, and gives up the slots of 0.3.0 |
 | [How do functions and triggers run?](functions-and-triggers.md) | On the one executor, with variables as parameters and plans that all sessions share |
 | [How does an operator see that memory will not suffice?](capacity-outlook.md) | By sampled reuse distances, and a day of growth |
 | [How does a child keep its parent?](foreign-keys.md) | By a shared hold beside the engine's lock, and a read of the latest row |

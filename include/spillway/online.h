@@ -36,6 +36,9 @@ struct Salvage {
 
   // Whether the feed shows the rows that quarantined leaves have kept. They may lack any change.
   bool keeps_doubtful_rows = true;
+  // Whether those include long rows whose parts have no checksums, as 0.3.0 wrote them. Such a row can mix two
+  // versions, unless the whole tree has been read once since the upgrade from that version.
+  bool keeps_rows_without_checksums = false;
 
   // The feed fills these in. The first two are known when it is made, the last once it has been scanned.
   std::vector<Range> doubtful_ranges;     // Keys whose rows may be missing, stale or back from erasure.

@@ -136,6 +136,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`--accept-loss` kept half of an UPDATE, and rows that broke a constraint](repair-row-that-never-existed.md) |
 |  | [`--accept-loss` deleted the sound long rows of a leaf](repair-deleted-sound-long-rows.md) |
 |  | [After the upgrade, old rows broke a CHECK that counted as valid](repair-old-rows-break-a-check.md) |
+|  | [The upgrade passed over spoiled indexes, slots, long rows and checks](../trusting-no-earlier-version.md) |
 |  | [An upgrade on a full log left no primary](repair-upgrade-on-a-full-log.md) |
 |  | [`--accept-loss` could keep half of an UPDATE of a row that 0.3.0 had written](repair-mixed-row-of-an-earlier-release.md) |
 |  | [After the upgrade, old rows broke a valid CHECK with `to_date` or `to_timestamp`](repair-to-date-was-not-in-doubt.md) |
@@ -522,6 +523,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [BEGIN and DISCARD ALL timed out at the turnstile](waits-begin-failed-at-the-turnstile.md) |
 |  | [A restored slot of 0.3.0 outlived the death of the first primary](feed-restored-slot-and-a-late-kill.md) |
 |  | [An old slot skipped writes that had left no omission](feed-writes-without-an-omission.md) |
+|  | [A stream from `pg_current_wal_lsn()` skipped changes](../one-scale-of-positions.md) |
 
 ## Security
 

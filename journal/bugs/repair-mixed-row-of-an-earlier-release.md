@@ -15,11 +15,11 @@ Readers of every version ask only whether a chunk's tag is an erasure. Adding ch
 
 ## What is left
 
-If 0.3.0 also wrote the change that was missed, the stored bytes are just those of a sound row that was inserted with the mixed values. It lies in a range that the refusal names.
+If 0.3.0 also wrote the change that was missed, the stored bytes are just those of a sound row that was inserted with the mixed values. It lies in a range that the refusal names. 0.5.0 [closed that](../trusting-no-earlier-version.md).
 
 ## Tests
 
-`LongValue.OnlyAChecksumThatDiffersCountsAgainstARow`, which also has the expected failure.
+`LongValue.OnlyAChecksumThatDiffersCountsAgainstARow`.
 
 ## Cost
 

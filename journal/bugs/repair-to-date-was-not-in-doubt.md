@@ -8,6 +8,6 @@
 
 **Fix:** It lists them. A comparison of all functions with those of 0.3.0 showed no further one. A ROW that is cast is listed too, since its fields' domains are now checked.
 
-**Test:** `src/sql/catalog/index_withdrawal_test.cc`.
+**Test:** None any more, since [the upgrade has stopped guessing](../trusting-no-earlier-version.md).
 
 **Cost:** The upgrade reads such a table once.

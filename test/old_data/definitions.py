@@ -62,7 +62,9 @@ def check_definitions(cluster: Cluster) -> None:
                     "FROM names_a_type t, names_a_function f, names_a_schema s") == [("state", "answer", "old")]
         assert rows("SELECT * FROM whole_rows, builds_a_row, domain_arrays") == [("(1,2)", {"a": 1, "b": 2}, 2, [1])]
         assert rows("SELECT a FROM indexed WHERE second_of_indexed(indexed) = 4") == [(3,)]
-        for statement, refusal in (("INSERT INTO indexed VALUES (5, 2)", psycopg.errors.UniqueViolation),
+        assert rows("SELECT a FROM stale WHERE stale IS NOT NULL AND a = 1") == [(1,)]
+        for statement, refusal in (("INSERT INTO stale VALUES (1)", psycopg.errors.UniqueViolation),
+                                   ("INSERT INTO indexed VALUES (5, 2)", psycopg.errors.UniqueViolation),
                                    ("INSERT INTO checked VALUES (2, 7)", psycopg.errors.CheckViolation)):
             with pytest.raises(refusal):
                 owner.execute(statement)

@@ -4,10 +4,10 @@ To write the fixture, run `python3 -m old_data.test_spoiled_indexes` in test/, w
 import tarfile
 import tempfile
 
+import psycopg
 import pytest
 
 from harness import Cluster, eventually
-from harness.marks import known_bug
 
 from .fixture import HERE
 
@@ -42,9 +42,11 @@ def test_an_index_that_a_trigger_has_spoiled_is_mended(upgraded, table):
         assert session.execute(f"SELECT id FROM {table} WHERE code = 1").fetchall() == [(1,)]
 
 
-@known_bug("an old index on a date's field of a time")
-def test_every_table_of_a_healthy_cluster_takes_rows(upgraded):
-    upgraded.sql("INSERT INTO shift VALUES ('11:00')")
+def test_an_index_whose_key_cannot_be_computed_refuses_rows_as_in_postgresql_until_it_is_dropped(upgraded):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        upgraded.sql("INSERT INTO shift VALUES ('11:00')")
+    [(index,)] = upgraded.sql("SELECT indexname FROM pg_indexes WHERE tablename = 'shift'")
+    upgraded.sql(f"DROP INDEX {index}; INSERT INTO shift VALUES ('11:00')")
 
 
 if __name__ == "__main__":

@@ -45,12 +45,11 @@ void add_repair_commands(Commands& commands, const char* group) {
       ->type_name("NAME");
   add_consent_flags(repair, *request);
 
-  commands.add_for_target(
-      {group,
-       "trust-indexes",
-       "Skip the check of indexes after an upgrade: no `release-page` before 0.3.0 ever ran",
-       {"spillway trust-indexes --dir /var/tmp/ledger"}},
-      trust_indexes);
+  commands.add_for_target({group,
+                           "trust-indexes",
+                           "Use the indexes before their check: `verify-rows` passed just before the upgrade",
+                           {"spillway trust-indexes --dir /var/tmp/ledger"}},
+                          trust_indexes);
 }
 
 }  // namespace spillway::cli

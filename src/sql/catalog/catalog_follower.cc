@@ -94,7 +94,7 @@ ObjectChanges CatalogFollower::read_changed_objects(Transaction& transaction, Ls
     changes = implied_objects(transaction, counter_of);
     for (const auto& [id, object] : changes) digests[id] = {};
   }
-  const std::string stage = or_fail(read_upgrade_stage(replica_.database(), position));
+  const UpgradeStage stage = or_fail(read_upgrade_stage(replica_.database(), position));
   for (auto& [id, object] : changes) {
     const std::shared_ptr<const Object> stored = std::exchange(object, with_indexes_withdrawn(object, stage));
     if (object != stored)

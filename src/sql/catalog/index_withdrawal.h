@@ -12,19 +12,22 @@
 
 namespace spillway::sql {
 
-// The stages before txn::indexes_current. Any other note means that the records do not say so yet.
-inline constexpr Bytes stage_withdrawn = "held";
-inline constexpr Bytes stage_harm_found = "harm";
-inline constexpr Bytes stage_expressions_withdrawn = "expr";
+// How far the check has come, as txn::Note::rows_compared says.
+struct UpgradeStage {
+  static UpgradeStage decode(Bytes note);
+  std::string encode() const;
 
-Result<std::string> read_upgrade_stage(Database& database, Lsn position = max_lsn);
-bool is_withdrawal_stored(Bytes stage);
+  bool is_done = false;
+  bool is_withdrawal_stored = false;
+  // Versions before 0.4.0 gave some expressions other values, and may have computed what is stored.
+  bool has_old_expressions = false;
+  bool has_found_harm = false;
+};
 
-// Whether an earlier version may have computed it otherwise.
-bool may_have_other_value(std::string_view stored_text);
-bool may_have_other_keys(const Index& index);
+Result<UpgradeStage> read_upgrade_stage(Database& database, Lsn position = max_lsn);
 
 // IW1. The object itself, unless it is a table with an index to withdraw.
-std::shared_ptr<const Object> with_indexes_withdrawn(std::shared_ptr<const Object> object, Bytes stage);
+std::shared_ptr<const Object> with_indexes_withdrawn(std::shared_ptr<const Object> object,
+                                                     const UpgradeStage& stage);
 
 }  // namespace spillway::sql

@@ -107,7 +107,7 @@ LoadedCatalog load_catalog(Database& database) {
   } else {
     loaded.objects = implied_objects(transaction, claim);
   }
-  const std::string stage = or_fail(read_upgrade_stage(database));
+  const UpgradeStage stage = or_fail(read_upgrade_stage(database));
   for (auto& [id, object] : loaded.objects) object = with_indexes_withdrawn(object, stage);
   std::vector<const Object*> all;
   all.reserve(loaded.objects.size());

@@ -2,10 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <mutex>
+#include <vector>
 
 #include "io/tasks/priority.h"
-#include "sql/catalog/index_withdrawal.h"
 #include "sql/repair/name_upgrade.h"
 #include "sql/repair/repair_session.h"
 #include "sql/repair/row_check.h"
@@ -19,6 +20,8 @@ using namespace std::chrono_literals;
 
 constexpr io::Duration patience_with_notes = 5s;
 constexpr io::Duration least_pause = 1s;
+constexpr std::string_view trouble_in_background =
+    "reads the tables of an earlier version once, in the background";
 constexpr int pause_for_each_attempt = 10;  // In multiples of the time that it took.
 
 // An attempt may read a whole table, and may fail until an operator acts.
@@ -40,23 +43,29 @@ std::set<ObjectId> withdrawn_indexes_of(const Table& table) {
   return found;
 }
 
-Status trust_plain_indexes(const RebuildTools& tools) {
-  for (const auto schema = tools.catalog.current(); const Table* table : schema->tables()) {
-    std::set<ObjectId> chosen = withdrawn_indexes_of(*table);
-    for (const Index& index : table->indexes) {
-      if (may_have_other_keys(index)) chosen.erase(index.id);
-    }
-    const Status marked = mark_indexes(tools, table->id, chosen, /*are_sound=*/true);
-    if (tools.catalog.current()->table(table->id)) RETURN_IF_ERROR(marked);
+// In the order of their urgency.
+enum class Waiting : uint8_t { writers, readers, nobody };
+
+Waiting who_waits_for(const Table& table) {
+  const auto refuses_keys = [](const Index& index) { return !index.is_sound && index.is_unique(); };
+  if (withdrawn_indexes_of(table).empty()) return Waiting::nobody;
+  return std::ranges::any_of(table.indexes, refuses_keys) ? Waiting::writers : Waiting::readers;
+}
+
+// A table that fails does not hold up the others, since it may wait for an operator. The last failure stays.
+void for_each_table(const std::vector<const Table*>& tables, Status& outcome,
+                    absl::FunctionRef<Status(const Table&)> step) {
+  for (const Table* table : tables) {
+    if (!outcome.ok() && io::is_cancelled()) return;
+    if (Status done = step(*table); !done.ok()) outcome = std::move(done);
   }
-  return {};
 }
 
 // For when one key that cannot be computed has ended the comparison of all. This tells whose it is.
 Status rebuild_one_by_one(const RebuildTools& tools, const Table& table) {
   Status outcome;
   for (const Index& index : table.indexes) {
-    if (index.is_sound || !may_have_other_keys(index)) continue;
+    if (index.is_sound || index.is_simple()) continue;
     const Status built = rebuild_indexes(tools, table.id, {index.id}).status();
     if (built.ok()) continue;
     outcome = error(built.code(), R"(cannot build index "{}" of table "{}" anew; drop it if this lasts: {})",
@@ -68,12 +77,9 @@ Status rebuild_one_by_one(const RebuildTools& tools, const Table& table) {
 }  // namespace
 
 Status IndexUpgrade::open() {
-  ASSIGN_OR_RETURN(const std::string stage, read_stage());
-  if (stage == txn::indexes_current) {
-    has_made_a_pass_ = true;
-  } else if (stage == txn::upgrade_done || stage == stage_expressions_withdrawn) {
-    trouble_ = "checks the indexes on expressions that an earlier version has computed, and uses none before";
-  } else {
+  ASSIGN_OR_RETURN(const UpgradeStage stage, read_stage());
+  is_done_ = has_made_a_pass_ = stage.is_done;
+  if (!is_done_) {
     trouble_ =
         "checks the indexes of an earlier version, and uses none before; see `spillway trust-indexes --help`";
   }
@@ -83,8 +89,8 @@ Status IndexUpgrade::open() {
 // It comes before any index is put back, which the next primary would otherwise withdraw again (IW1).
 Status IndexUpgrade::store_withdrawal() {
   const std::lock_guard guard(judging_);
-  ASSIGN_OR_RETURN(const std::string stage, read_stage());
-  if (is_withdrawal_stored(stage)) return {};
+  ASSIGN_OR_RETURN(UpgradeStage stage, read_stage());
+  if (std::exchange(stage.is_withdrawal_stored, true)) return {};
   for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
     if (withdrawn_indexes_of(*table).empty()) continue;
     const Status stored = run_guarded([&] {
@@ -95,7 +101,7 @@ Status IndexUpgrade::store_withdrawal() {
     if (!stored.ok() && tools_.catalog.current()->table(table->id))
       return error(stored.code(), "has yet to check the indexes of an earlier version: {}", stored.message());
   }
-  return write_stage(stage == txn::upgrade_done ? stage_expressions_withdrawn : stage_withdrawn);
+  return write_stage(stage);
 }
 
 void IndexUpgrade::run() {
@@ -120,20 +126,30 @@ void IndexUpgrade::await_first_pass(io::Deadline deadline) {
 Result<std::string> IndexUpgrade::trust_indexes() {
   RETURN_IF_ERROR(store_withdrawal());
   const std::lock_guard guard(judging_);
-  ASSIGN_OR_RETURN(const std::string stage, read_stage());
-  if (stage == stage_expressions_withdrawn) {
-    return error(Code::invalid_argument,
-                 "this version may compute other keys for the indexes that wait, so they must be checked. "
-                 "Nothing was changed");
-  }
-  if (stage == txn::indexes_current) return std::string("No index waits for its check. Nothing was changed.");
-  if (stage == stage_harm_found) {
+  ASSIGN_OR_RETURN(const UpgradeStage stage, read_stage());
+  if (stage.is_done) return std::string("No index waits for its check. Nothing was changed.");
+  if (stage.has_found_harm) {
     return error(
         Code::invalid_argument,
         "an index has been found to disagree with its table, so all must be checked. Nothing was changed");
   }
-  RETURN_IF_ERROR(trust_plain_indexes(tools_));
-  return std::string("All indexes are in use. `spillway verify-rows` can still check them.");
+  size_t left_out = 0;
+  for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
+    std::set<ObjectId> chosen = withdrawn_indexes_of(*table);
+    for (const Index& index : table->indexes) {
+      if (stage.has_old_expressions && !index.is_simple()) left_out += chosen.erase(index.id);
+    }
+    const Status marked = mark_indexes(tools_, table->id, chosen, /*are_sound=*/true);
+    if (tools_.catalog.current()->table(table->id)) RETURN_IF_ERROR(marked);
+  }
+  if (left_out > 0) {
+    return fmt::format(
+        "Indexes on plain columns are in use. Those with an expression or a condition, {} in all, still wait "
+        "for their check, since this version may compute other keys.",
+        left_out);
+  }
+  trouble_ = trouble_in_background;
+  return std::string("All indexes are in use. Their check goes on in the background.");
 }
 
 Status IndexUpgrade::attempt() {
@@ -146,44 +162,47 @@ Status IndexUpgrade::attempt() {
 }
 
 Status IndexUpgrade::check_tables() {
-  ASSIGN_OR_RETURN(const std::string stage, read_stage());
-  if (stage == txn::indexes_current) return {};
-  Status outcome = for_each_table(&IndexUpgrade::check_and_mend);
-  if (outcome.ok()) outcome = replace_names_by_ids(tools_);
-  if (outcome.ok()) outcome = for_each_table(&IndexUpgrade::check_rules);
+  ASSIGN_OR_RETURN(const UpgradeStage stage, read_stage());
+  if (stage.is_done) return {};
+  Status outcome = replace_names_by_ids(tools_);  // First, since the tables may take hours.
+  const std::shared_ptr<const Schema> schema = tools_.catalog.current();
+  std::vector<const Table*> tables = schema->tables();
+  std::ranges::sort(tables, {},
+                    [](const Table* table) { return std::pair(who_waits_for(*table), table->id); });
+  for_each_table(tables, outcome, [&](const Table& table) {
+    if (!has_made_a_pass_ && who_waits_for(table) == Waiting::nobody) {
+      trouble_ = outcome.ok() ? trouble_in_background : outcome.message();
+      note_pass();
+    }
+    return check_and_mend(table.id);
+  });
+  note_pass();
+  if (outcome.ok()) {
+    trouble_ = trouble_in_background;
+    for_each_table(tables, outcome, [&](const Table& table) { return check_rules(table.id, stage); });
+  }
   if (!outcome.ok()) {
     trouble_ = outcome.message();
     return outcome;
   }
   const std::lock_guard guard(judging_);
-  RETURN_IF_ERROR(write_stage(txn::indexes_current));
+  RETURN_IF_ERROR(write_stage({.is_done = true}));
+  is_done_ = true;
   trouble_.clear();
   spdlog::info("the check after the upgrade has ended");
   return {};
 }
 
-Status IndexUpgrade::for_each_table(Status (IndexUpgrade::*step)(ObjectId)) {
-  Status outcome;
-  for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
-    Status done = (this->*step)(table->id);
-    if (done.ok()) continue;
-    if (io::is_cancelled()) return done;
-    outcome = std::move(done);  // The other tables need not wait for an operator.
-  }
-  return outcome;
-}
-
-Status IndexUpgrade::check_rules(ObjectId id) {
-  if (!obey_their_rules_.contains(id)) RETURN_IF_ERROR(check_rules_again(tools_, id));
+Status IndexUpgrade::check_rules(ObjectId id, const UpgradeStage& stage) {
+  if (!obey_their_rules_.contains(id)) RETURN_IF_ERROR(check_rules_again(tools_, id, stage));
   obey_their_rules_.insert(id);
   return {};
 }
 
 Status IndexUpgrade::check_and_mend(ObjectId id) {
   const std::shared_ptr<const Table> table = tools_.catalog.current()->table(id);
-  if (!table) return {};
+  if (!table || table->is_partitioned() || compared_.contains(id)) return {};
   std::set<ObjectId> agreeing = withdrawn_indexes_of(*table);
-  if (agreeing.empty()) return {};
   const std::string name = full_name(tools_.catalog, *table);
   Findings findings;
   const Status checked =
@@ -194,31 +213,36 @@ Status IndexUpgrade::check_and_mend(ObjectId id) {
                  name, checked.message());
   }
   if (findings.has_bad_rows) {
-    return error(Code::corrupt,
-                 R"(cannot check the indexes of table "{}", which is damaged; run `spillway repair-table`)",
+    return error(Code::corrupt, R"(cannot check table "{}", which is damaged; run `spillway repair-table`)",
                  name);
   }
   if (!findings.bad_indexes.empty()) {
     const std::lock_guard guard(judging_);
-    RETURN_IF_ERROR(write_stage(stage_harm_found));
+    ASSIGN_OR_RETURN(UpgradeStage stage, read_stage());
+    stage.has_found_harm = true;
+    RETURN_IF_ERROR(write_stage(stage));
     RETURN_IF_ERROR(mark_indexes(tools_, id, findings.bad_indexes, /*are_sound=*/false));  // IU3.
   }
   std::erase_if(agreeing, [&](ObjectId index) { return findings.bad_indexes.contains(index); });
   RETURN_IF_ERROR(mark_indexes(tools_, id, agreeing, /*are_sound=*/true));
-  if (findings.bad_indexes.empty()) return {};
-  const Result<std::string> report = rebuild_indexes(tools_, id, findings.bad_indexes);
-  if (!report.ok()) {
-    return error(report.status().code(), R"(cannot mend an index that disagrees with table "{}": {})", name,
-                 report.status().message());
+  if (!findings.bad_indexes.empty()) {
+    const Result<std::string> report = rebuild_indexes(tools_, id, findings.bad_indexes);
+    if (!report.ok()) {
+      return error(report.status().code(), R"(cannot mend an index that disagrees with table "{}": {})", name,
+                   report.status().message());
+    }
+    spdlog::warn("an earlier version has left a table and an index in disagreement. {}", *report);
   }
-  spdlog::warn("an earlier version has left a table and an index in disagreement. {}", *report);
+  compared_.insert(id);
   return {};
 }
 
-Result<std::string> IndexUpgrade::read_stage() const { return read_upgrade_stage(tools_.catalog.database()); }
+Result<UpgradeStage> IndexUpgrade::read_stage() const {
+  return read_upgrade_stage(tools_.catalog.database());
+}
 
-Status IndexUpgrade::write_stage(Bytes stage) const {
-  return tools_.engine().catalog().write_note(txn::Note::rows_compared, stage,
+Status IndexUpgrade::write_stage(const UpgradeStage& stage) const {
+  return tools_.engine().catalog().write_note(txn::Note::rows_compared, stage.encode(),
                                               io::after(patience_with_notes));
 }
 

@@ -174,7 +174,8 @@ Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, con
   RETURN_IF_ERROR(run_guarded([&] {
     RepairSession session(tools, table);
     const Table& old = session.table();
-    Salvage salvage{.keeps_doubtful_rows = command.consent != Consent::discard_rows};
+    Salvage salvage{.keeps_doubtful_rows = command.consent != Consent::discard_rows,
+                    .keeps_rows_without_checksums = !command.may_have_old_redo};
     ChangeFeed rows = or_fail(session.transaction().salvage_tree(old.tree, salvage));
     const std::string ranges = describe_ranges(tools.catalog.database(), old, salvage.doubtful_ranges);
     const auto ask_for_consent = [&] {

@@ -38,6 +38,7 @@ struct RebuildTools {
 struct RepairCommand {
   Consent consent;
   std::optional<PageId> page = std::nullopt;
+  bool may_have_old_redo = true;  // The check after the upgrade has yet to read the table.
 };
 
 // Takes indexes out of use, or puts them back. Writers keep them up to date either way.

@@ -49,7 +49,12 @@ Result<std::string> Repairs::replace_tree(TreeId tree, const RepairCommand& comm
     Result<std::string> report = rebuild_indexes(tools_, table->id, {index});
     if (!report.status().is(Code::corrupt)) return report;
   }
-  return rebuild_table(tools_, table->id, command, refusals_);
+  return rewrite_table(table->id, command);
+}
+
+Result<std::string> Repairs::rewrite_table(ObjectId table, RepairCommand command) {
+  command.may_have_old_redo = !upgrade_.has_read(table);
+  return rebuild_table(tools_, table, command, refusals_);
 }
 
 Result<std::string> Repairs::give_up_tree_of_feed(TreeId tree) {
@@ -85,7 +90,7 @@ Result<std::string> Repairs::repair_table(std::string_view name, Consent consent
   if (findings.problems.empty())
     return fmt::format(R"(Table "{}" is whole, and agrees with its indexes. Nothing was changed.)", name);
   ASSIGN_OR_RETURN(std::string report, findings.has_bad_rows
-                                           ? rebuild_table(tools_, (*table)->id, {consent}, refusals_)
+                                           ? rewrite_table((*table)->id, {consent})
                                            : rebuild_indexes(tools_, (*table)->id, findings.bad_indexes));
   return finish(std::move(report));
 }

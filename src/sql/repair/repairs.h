@@ -28,6 +28,7 @@ class Repairs {
 
  private:
   Result<std::string> replace_tree(TreeId tree, const RepairCommand& command);
+  Result<std::string> rewrite_table(ObjectId table, RepairCommand command);
   Result<std::string> give_up_tree_of_feed(TreeId tree);
   std::string finish(std::string report);
 

@@ -1,8 +1,10 @@
 #include "sql/repair/repairs.h"
 
 #include "base/testing/status_matchers.h"
+#include "btree/access/range_reader.h"
 #include "sql/testing/test_engine.h"
 #include "txn/api/database_parts.h"
+#include "txn/common/stored_format.h"
 
 namespace spillway::sql {
 namespace {
@@ -221,30 +223,107 @@ void empty_the_index(TestEngine& engine) {
   ASSERT_OK(transaction.commit());
 }
 
-TEST(IndexUpgrade, AnIndexServesNothingBeforeItsCheck) {
+TEST(IndexUpgrade, AnIndexServesNothingBeforeItsCheckWhicheverVersionHasLeftIt) {
+  for (const Bytes stage : {"", "done", "expr", "held", "0.4.0"}) {
+    SCOPED_TRACE(stage);
+    with_engine([&](TestEngine& engine) {
+      make_accounts(engine);
+      empty_the_index(engine);
+      reopen_as_after_an_upgrade(engine, stage);
+      TestSession sql(engine);
+      EXPECT_EQ(sql("SELECT id FROM accounts WHERE code = 'code 7'"), "14");
+      EXPECT_EQ(sql("INSERT INTO accounts VALUES (1, 'code 7')"), "XX001");
+
+      (*engine).repairs().upgrade().run();
+      EXPECT_EQ(sql("INSERT INTO accounts VALUES (1, 'code 7')"), "23505");
+      expect_all_sound(engine);
+    });
+  }
+}
+
+TEST(IndexUpgrade, TheOperatorsWordCoversExpressionsOnlyIfTheirValuesAreTheSame) {
+  for (const auto& [stage, answer] : {std::pair("0.4.0", "INSERT 0 1"), {"done", "XX001"}}) {
+    with_engine([&](TestEngine& engine) {
+      make_accounts(engine);
+      TestSession(engine).must("CREATE TABLE names (name text); CREATE UNIQUE INDEX ON names (lower(name))");
+      reopen_as_after_an_upgrade(engine, stage);
+      EXPECT_OK((*engine).repairs().upgrade().trust_indexes());
+      engine.restart();
+      EXPECT_OK((*engine).repairs().upgrade().open());
+      EXPECT_OK((*engine).repairs().upgrade().trust_indexes());
+      EXPECT_EQ(TestSession(engine)(insert_new_code), "INSERT 0 1");
+      EXPECT_EQ(TestSession(engine)("INSERT INTO names VALUES ('Ada')"), answer);
+    });
+  }
+}
+
+TEST(IndexUpgrade, AnIndexThatTheOperatorHasVouchedForIsStillChecked) {
   with_engine([](TestEngine& engine) {
     make_accounts(engine);
     empty_the_index(engine);
-    reopen_as_after_an_upgrade(engine);
-    TestSession sql(engine);
-    EXPECT_EQ(sql("SELECT id FROM accounts WHERE code = 'code 7'"), "14");
-    EXPECT_EQ(sql("INSERT INTO accounts VALUES (1, 'code 7')"), "XX001");
-
+    reopen_as_after_an_upgrade(engine, "0.4.0");
+    EXPECT_OK((*engine).repairs().upgrade().trust_indexes());
     (*engine).repairs().upgrade().run();
-    EXPECT_EQ(sql("INSERT INTO accounts VALUES (1, 'code 7')"), "23505");
+    EXPECT_EQ(TestSession(engine)("INSERT INTO accounts VALUES (1, 'code 7')"), "23505");
     expect_all_sound(engine);
   });
 }
 
-TEST(IndexUpgrade, TheOperatorsWordPutsTheIndexesBackInUse) {
+TEST(IndexUpgrade, ACheckThatCannotBeJudgedBecomesNotValidAndOneThatReadsTheClockStays) {
   with_engine([](TestEngine& engine) {
-    make_accounts(engine);
-    reopen_as_after_an_upgrade(engine);
-    EXPECT_OK((*engine).repairs().upgrade().trust_indexes());
-    engine.restart();
-    EXPECT_OK((*engine).repairs().upgrade().open());
-    EXPECT_EQ(TestSession(engine)(insert_new_code), "INSERT 0 1");
+    TestSession(engine).must(
+        "CREATE SEQUENCE calls; CREATE FUNCTION counts() RETURNS bool LANGUAGE sql AS 'SELECT "
+        "nextval(''calls'') > 0'; CREATE TABLE t (n int CONSTRAINT plain CHECK (n > 0) CONSTRAINT writes "
+        "CHECK "
+        "(n < 5 AND counts()), ends timestamptz CONSTRAINT expires CHECK (ends >= now())); "
+        "INSERT INTO t VALUES (1, now())");
+    reopen_as_after_an_upgrade(engine, "0.4.0");
+    (*engine).repairs().upgrade().run();
+    TestSession sql(engine);
+    EXPECT_EQ(sql("SELECT conname FROM pg_constraint WHERE NOT convalidated"), "writes");
+    EXPECT_EQ(sql("INSERT INTO t VALUES (7)"), "23514");
   });
+}
+
+// Leaves the newest table as 0.3.0 wrote it. Each of its long rows has one piece in chunks.
+void remove_checksums(TestEngine& engine) {
+  btree::Forest& forest = txn::DatabaseParts::engine_of(*engine.database()).forest();
+  const RootId root = must(txn::read_entries(forest, {}, max_lsn, io::no_deadline)).back().root;
+  std::map<std::string, std::string> entries;
+  btree::RangeReader reader = forest.range_reader();
+  for (reader.start(root, {}, btree::Order::ascending, max_lsn); !reader.is_finished();) {
+    for (const page::Entry& entry : must(reader.next(100, io::no_deadline)))
+      entries.emplace(entry.key, entry.value);
+  }
+  for (auto& [key, value] : entries) {
+    if (txn::tag_of(value) == txn::Tag::parted)
+      value.erase(value.size() - 1 - sizeof(uint32_t), sizeof(uint32_t));
+    if (txn::tag_of(value) == txn::Tag::summed_chunk) value.back() = raw(txn::Tag::whole);
+    const btree::Mutation mutation{root, key, value};
+    ASSERT_OK(forest.apply({&mutation, 1}, io::no_deadline));
+  }
+}
+
+TEST(IndexUpgrade, UntilItHasReadATableARepairKeepsNoLongRowWithoutAChecksum) {
+  for (const bool has_been_read : {false, true}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession(engine).must(
+          "CREATE TABLE doc (id int PRIMARY KEY, memo text, body text); INSERT INTO doc SELECT n, "
+          "repeat('m', "
+          "100), CASE n WHEN 1 THEN (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 300) i) END "
+          "FROM generate_series(1, 500) n");
+      remove_checksums(engine);
+      reopen_as_after_an_upgrade(engine, "done");
+      if (has_been_read) (*engine).repairs().upgrade().run();
+      const PageId page = commit_with_bad_redo(engine, "UPDATE doc SET memo = 'new' WHERE id = 2", "new");
+      ASSERT_OK((*engine).repairs().upgrade().open());
+
+      const std::string report = must((*engine).repairs().release_page(page, Consent::accept_loss));
+      EXPECT_EQ(report.find("id = '1', which cannot be read") == std::string::npos, has_been_read) << report;
+      EXPECT_EQ(TestSession(engine)("SELECT count(*), count(body) FROM doc"),
+                has_been_read ? "500|1" : "499|0");
+    });
+  }
 }
 
 TEST(Repairs, NoPageNeedsConsentWhileTheCacheHasASoundCopy) {

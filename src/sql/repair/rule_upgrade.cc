@@ -5,33 +5,26 @@
 #include <algorithm>
 
 #include "sql/catalog/engine_errors.h"
-#include "sql/catalog/index_withdrawal.h"
-#include "sql/catalog/user_type.h"
 #include "sql/repair/row_check.h"
 #include "sql/repair/violations.h"
 
 namespace spillway::sql {
 namespace {
 
-bool is_check_in_doubt(const Check& check) { return check.is_valid && may_have_other_value(check.text); }
-
-RuleChoice rules_in_doubt(const Schema& schema, const Table& table) {
-  RuleChoice rules;
-  for (const Check& check : table.checks) {
-    if (is_check_in_doubt(check)) rules.checks.push_back(&check);
-  }
+// A domain's function may read a table that has changed since, and RU2 would then wait for ever. So domains
+// are judged only where that can find something.
+RuleChoice rules_in_doubt(const Table& table, const UpgradeStage& stage) {
+  RuleChoice rules = RuleChoice::constraints_of(table);
+  rules.required.clear();
+  std::erase_if(rules.checks, [](const Check* check) { return reads_clock(*check); });  // RU4.
+  if (!stage.has_old_expressions) rules.domains.clear();
   for (size_t position = 0; position < table.columns.size(); ++position) {
-    const Column& column = table.columns[position];
-    const UserType* const domain = schema.find<UserType>(column.domain);
-    if (domain != nullptr && std::ranges::any_of(domain->checks, is_check_in_doubt))
-      rules.domains.push_back(position);
-    if (column.is_generated && may_have_other_value(column.default_text))
-      rules.generations.push_back(position);
+    if (table.columns[position].is_generated) rules.generations.push_back(position);
   }
   return rules;
 }
 
-// RU1.
+// RU1 and RU3.
 void invalidate_check(RepairSession& session, ObjectId table_id, ObjectId check_id) {
   Table table = *session.catalog().schema()->table(table_id);
   const auto check = std::ranges::find(table.checks, check_id, &Check::id);
@@ -42,12 +35,11 @@ void invalidate_check(RepairSession& session, ObjectId table_id, ObjectId check_
   session.store(std::move(table));
 }
 
-std::vector<Violation> scan_old_rows(const RebuildTools& tools, ObjectId table) {
+std::vector<Violation> scan_old_rows(const RebuildTools& tools, ObjectId table, const UpgradeStage& stage) {
   RepairSession session(tools, table);
   ChangeFeed rows = or_fail(session.transaction().follow_tree(session.table().tree));
   session.allow_functions(tools);
-  return find_violations(session, rules_in_doubt(*session.catalog().schema(), session.table()),
-                         rows.scan({}));
+  return find_violations(session, rules_in_doubt(session.table(), stage), rows.scan({}));
 }
 
 std::string describe_violation(const Violation& violation, const Table& table, std::string_view name) {
@@ -62,22 +54,21 @@ std::string describe_violation(const Violation& violation, const Table& table, s
 
 }  // namespace
 
-Status check_rules_again(const RebuildTools& tools, ObjectId table) {
-  const std::shared_ptr<const Schema> schema = tools.catalog.current();
-  const std::shared_ptr<const Table> listed = schema->table(table);
-  if (!listed || listed->is_partitioned() || rules_in_doubt(*schema, *listed).empty()) return {};
+Status check_rules_again(const RebuildTools& tools, ObjectId table, const UpgradeStage& stage) {
+  const std::shared_ptr<const Table> listed = tools.catalog.current()->table(table);
+  if (!listed || listed->is_partitioned() || rules_in_doubt(*listed, stage).empty()) return {};
   const std::string name = full_name(tools.catalog, *listed);
   Status outcome;
   const Status checked = run_guarded([&] {
-    for (const Violation& violation : scan_old_rows(tools, table)) {
+    for (const Violation& violation : scan_old_rows(tools, table, stage)) {
       const std::string finding = describe_violation(violation, *listed, name);
-      if (!violation.obstacle.empty()) {
-        spdlog::warn("{}", finding);  // RU3.
-      } else if (violation.check != ObjectId{}) {
+      if (violation.check != ObjectId{}) {
         RepairSession session(tools, table);
         invalidate_check(session, table, violation.check);
         session.commit();
         spdlog::warn("{}; the constraint becomes NOT VALID", finding);
+      } else if (!violation.obstacle.empty()) {
+        spdlog::warn("{}", finding);  // RU3.
       } else {
         outcome = error(Code::invalid_argument, "{}; update or delete such rows", finding);  // RU2.
       }

@@ -3,15 +3,16 @@
 //        a copy.
 //   RU2. No row is changed, since that would fire triggers or bypass them. One that breaks a domain, or has
 //        another value than its generated column gives, keeps the upgrade from ending until it is updated.
-//   RU3. A rule that the table's owner cannot compute in a fresh session that only reads stays as it is, with
-//        a warning. VALIDATE CONSTRAINT could not make such a check valid again.
+//   RU3. A check that the table's owner cannot compute in a fresh session that only reads becomes NOT VALID
+//        too. A domain or a generated column has no such state, so it gets only a warning.
+//   RU4. A check that reads the clock had to hold only when its row was written.
 #pragma once
 
+#include "sql/catalog/index_withdrawal.h"
 #include "sql/repair/rebuild.h"
 
 namespace spillway::sql {
 
-// It reads the table only if one of its rules may have another value in this version.
-Status check_rules_again(const RebuildTools& tools, ObjectId table);
+Status check_rules_again(const RebuildTools& tools, ObjectId table, const UpgradeStage& stage);
 
 }  // namespace spillway::sql

@@ -29,12 +29,6 @@ auto is_not_false(const Expression* condition) {
   };
 }
 
-bool reads_clock(const Check& check) {
-  static const LazyRE2 clock = {R"((?i)\b((now|(clock|statement|transaction)_timestamp)\(\))"
-                                R"(|(current_(date|timestamp)|localtime(stamp)?)\b))"};
-  return RE2::PartialMatch(check.text, *clock);
-}
-
 // A check that reads the clock had to hold only when the value was written.
 auto fits_or_has_expired(const Expression* condition, const UserType* domain) {
   return [=](Evaluation& evaluate) {
@@ -101,6 +95,12 @@ std::optional<Violation> judge_row(const RowRule& rule, const Cursor::Row& store
 }
 
 }  // namespace
+
+bool reads_clock(const Check& check) {
+  static const LazyRE2 clock = {R"((?i)\b((now|(clock|statement|transaction)_timestamp)\(\))"
+                                R"(|(current_(date|timestamp)|localtime(stamp)?)\b))"};
+  return RE2::PartialMatch(check.text, *clock);
+}
 
 RuleChoice RuleChoice::constraints_of(const Table& table) {
   RuleChoice choice;

@@ -9,6 +9,8 @@
 
 namespace spillway::sql {
 
+bool reads_clock(const Check& check);
+
 // Some of the rules of one table. Columns go by their positions.
 struct RuleChoice {
   // Its NOT NULLs, valid CHECKs and domains.

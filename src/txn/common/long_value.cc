@@ -300,6 +300,15 @@ Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk 
   return agrees_with_chunks(key, outline->body_chunks(), outline->body_checksum, read_chunk);
 }
 
+bool lacks_a_checksum(Bytes stored_value) {
+  const std::optional<Outline> outline = outline_of(stored_value);
+  if (!outline || tag_of(stored_value) != Tag::parted) return false;
+  return (outline->header.is_body_in_row == 0 && outline->body_checksum == PieceChecksum::none) ||
+         std::ranges::any_of(outline->parts, [](const StoredPart& part) {
+           return part.header.is_in_row == 0 && part.checksum == PieceChecksum::none;
+         });
+}
+
 Result<std::optional<PackedValue>> pack_value(Bytes key, Bytes value, const ValueLayout* layout,
                                               Bytes old_value, PartSet unchanged) {
   PackedValue packed;

@@ -42,6 +42,8 @@ Result<bool> unpack_long_value(Bytes key, std::string& value, PartSet unwanted, 
 
 // For a row that may have missed a change which its chunks have had. False if that shows (LV4, LV5).
 Result<bool> are_chunks_of_one_version(Bytes key, Bytes stored_value, ReadChunk read_chunk);
+// If so, a change that 0.3.0 made would not show.
+bool lacks_a_checksum(Bytes stored_value);
 
 // Shorter values gain too little for the time that every reader would pay (journal/long-columns.md).
 inline constexpr size_t least_compressed_value_bytes = 2000;

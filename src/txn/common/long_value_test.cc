@@ -1,6 +1,5 @@
 #include "txn/common/long_value.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -102,9 +101,8 @@ TEST(LongValue, OnlyAChecksumThatDiffersCountsAgainstARow) {
   EXPECT_TRUE(is_kept(updated));
   EXPECT_FALSE(is_kept(inserted));
   EXPECT_FALSE(is_kept(without_checksums));
-  forget_tags();  // As if 0.3.0 had made the change too.
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_kept(without_checksums)) << "known bug: a mix that 0.3.0 has left",
-                          "known bug");
+  EXPECT_TRUE(lacks_a_checksum(without_checksums));
+  EXPECT_FALSE(lacks_a_checksum(updated));
   EXPECT_TRUE(is_kept(write("\n?\n", updated, 0b10)));
   EXPECT_TRUE(is_kept(write(line() + "?\n", without_checksums, 0b10)));
   EXPECT_FALSE(is_kept(updated));

@@ -114,6 +114,7 @@ Result<bool> GapPatches::gather_chunks(Bytes key, std::string& value, FindChunk 
   bool is_whole = true;
   if (std::string buffer; is_among(make_row_key(key, buffer), losses_)) {
     ASSIGN_OR_RETURN(is_whole, are_chunks_of_one_version(key, value, read_chunk));
+    is_whole &= report_.keeps_rows_without_checksums || !lacks_a_checksum(value);
   }
   if (is_whole) {
     ASSIGN_OR_RETURN(is_whole, unpack_long_value(key, value, /*unwanted=*/0, read_chunk));

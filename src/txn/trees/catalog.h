@@ -47,7 +47,7 @@ Status verify_entries(btree::Forest& forest, io::Deadline deadline);
 enum class Note : char {
   format = 'f',  // The others must sort after it.
   // How far the upgrade of an earlier version's database has come.
-  rows_compared = 'r',     // It ends as `indexes_current`. 0.3.0 left it at `upgrade_done`.
+  rows_compared = 'r',     // It ends as `indexes_current`. See sql/catalog/index_withdrawal.h.
   strays_freed = 's',      // It ends as `upgrade_done`.
   refusals = 'n',          // See txn/repair/refusals.h.
   unproven_release = 'u',  // It changes whenever a leaf is taken without proof (RL3 in txn/repair/release.h).
@@ -56,7 +56,7 @@ enum class Note : char {
 std::map<std::string, std::string> entries_of_note(Note note, Bytes text);
 Status write_note(btree::Forest& forest, Note note, Bytes text, io::Deadline deadline);
 inline constexpr Bytes upgrade_done = "done";
-inline constexpr Bytes indexes_current = "0.4.0";
+inline constexpr Bytes indexes_current = "0.5.0";
 
 // Rows of a committed transaction that are not all in the base yet. They hide the base's.
 struct Overlay {
