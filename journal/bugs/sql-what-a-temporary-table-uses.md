@@ -14,6 +14,7 @@ in the open one. If that is using the table, it keeps it until it ends, as if th
 
 That design was withdrawn in 0.5.0. It bred [a second bug](sql-snapshot-before-lock.md), whose fix let a locked temporary table keep a column of a dropped type.
 CASCADE now gets `0A000`, and the error names the session, so that a migration can end it. Temporary tables over a type that is being dropped are rare enough for that.
+At first the refusal came at once. A client that closed one connection and dropped the schema on another, as a test's teardown does, got it in 2 of 60 tries. So CASCADE now waits a second for the object to go.
 
 Testing this showed that `DROP FUNCTION ... CASCADE` got `XX001` in any table if a generated column used the function. Its emptied expression was parsed.
 

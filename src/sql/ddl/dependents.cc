@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "io/tasks/clock.h"
+#include "io/tasks/task.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/partitions.h"
@@ -15,6 +17,8 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t most_listed_dependents = 100;
+// A client that closes one connection and then drops a schema on another may be ahead of the first session's end.
+constexpr io::Duration patience_with_temporaries = std::chrono::seconds(1);
 
 // With its parent counted as one.
 std::vector<ObjectDependency> dependencies_on(ObjectAddress target, const Object& dependent) {
@@ -150,18 +154,31 @@ class Dropper {
     }
   }
 
+  std::optional<TemporaryRegistry::Dependent> user_in_other_session(ObjectAddress target) const {
+    for (const auto& user : session_.catalog.dependents_in_other_sessions(target.id)) {
+      if (!dependencies_on(target, *user.object).empty()) return user;
+    }
+    return std::nullopt;
+  }
+
   // TE1 in catalog/temporaries.h.
   void require_unused_by_other_sessions(ObjectAddress target, std::string_view what) const {
-    for (const auto& [backend_id, dependent] : session_.catalog.dependents_in_other_sessions(target.id)) {
-      if (dependencies_on(target, *dependent).empty()) continue;
-      const std::string user = fmt::format("temporary {} {} of the session with process ID {}",
-                                           name_of(dependent->kind()), dependent->name, backend_id);
-      SqlError error = cascade_ ? SqlError(sqlstate::feature_not_supported, "cannot cascade to " + user)
-                                : refusal_to_drop(what);
-      if (!cascade_) error.detail = fmt::format("{} depends on {}", user, what);
-      error.hint = "Drop it in that session, or end that session.";
-      throw error;
+    const io::Deadline deadline = io::after(patience_with_temporaries);
+    while (const auto user = user_in_other_session(target)) {
+      if (!cascade_ || io::now() >= deadline) throw refusal_for(*user, what);
+      or_fail(io::sleep_for(std::chrono::milliseconds(10)));
+      or_fail(session_.transaction.check_interrupt());
     }
+  }
+
+  SqlError refusal_for(const TemporaryRegistry::Dependent& user, std::string_view what) const {
+    const std::string title = fmt::format("temporary {} {} of the session with process ID {}",
+                                          name_of(user.object->kind()), user.object->name, user.backend_id);
+    SqlError error = cascade_ ? SqlError(sqlstate::feature_not_supported, "cannot cascade to " + title)
+                              : refusal_to_drop(what);
+    if (!cascade_) error.detail = fmt::format("{} depends on {}", title, what);
+    error.hint = "Drop it in that session, or end that session.";
+    return error;
   }
 
   void report(std::string_view what) {
