@@ -10,4 +10,8 @@ A stored expression gets a cast where it had none, since its dependencies are re
 a role, as in PostgreSQL, an array of a user's type, and an array literal of users' names.
 Definitions of earlier versions get their ids in the check after the upgrade (`name_upgrade.h`).
 
+**What the fix broke:** Nothing had ever depended on a schema without lying in it, so `Schema::dependents_of` also served as the list of a schema's objects.
+A view with `'audit'::regnamespace` then stood twice in `pg_class`, which stopped `pg_dump`, and GRANT ON ALL TABLES IN SCHEMA audit covered it. A comparison of dumps with PostgreSQL found that.
+Such lists now come from `members_of`.
+
 **Test:** `test/differential/test_what_definitions_name.py` and `test/old_data/test_old_names.py`.

@@ -35,6 +35,19 @@ def test_a_name_in_a_literal_follows_its_object(twins, named, spelling, user):
     assert twins.check(drop).sqlstate == "2BP01"
 
 
+def test_a_definition_that_names_a_schema_does_not_lie_in_it(twins):
+    run(twins, "CREATE SCHEMA app; CREATE ROLE clerk",
+        "CREATE VIEW v AS SELECT 'app'::regnamespace::text AS name",
+        "CREATE TABLE t (name text DEFAULT 'app'::regnamespace::text UNIQUE)",
+        "CREATE FUNCTION f(regnamespace DEFAULT 'app') RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA app TO clerk",
+        "SELECT has_table_privilege('clerk', 'v', 'SELECT'), has_table_privilege('clerk', 't', 'SELECT')",
+        "DROP ROLE clerk",
+        "SELECT relname FROM pg_class WHERE relname IN ('v', 't')", "SELECT proname FROM pg_proc WHERE proname = 'f'")
+    assert twins.check("SET CONSTRAINTS app.t_name_key IMMEDIATE").sqlstate == "42704"
+    run(twins, "DROP SCHEMA app CASCADE", "INSERT INTO t DEFAULT VALUES RETURNING name")
+
+
 def test_a_dump_has_the_present_names(twins, spillway_dsn):
     run(twins, "CREATE TYPE st AS ENUM ('a'); CREATE SEQUENCE s",
         "CREATE FUNCTION whose(regclass) RETURNS text LANGUAGE sql AS 'SELECT $1::text'",

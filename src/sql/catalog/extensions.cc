@@ -20,10 +20,10 @@ ObjectId namespace_of_extension(const Schema& schema, const SearchPath& path, st
   };
   const auto rank = [](const Object* space) { return std::pair(space->name != "public", space->id); };
   const Object* best = nullptr;
-  for (const Object* space : schema.dependents_of(*path.database())) {
+  for (const Object* space : schema.members_of(*path.database())) {
     if (space->kind() != ObjectKind::name_space || space->id == temporary_namespace_id) continue;
     if (best != nullptr && rank(best) < rank(space)) continue;
-    if (std::ranges::none_of(schema.dependents_of(space->id), is_in_the_way)) best = space;
+    if (std::ranges::none_of(schema.members_of(space->id), is_in_the_way)) best = space;
   }
   return best == nullptr ? pg_catalog_id : best->id;
 }

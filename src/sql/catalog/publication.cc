@@ -25,7 +25,7 @@ std::vector<const Table*> Publication::shown_tables(const Schema& schema) const 
 
 std::vector<const Publication*> publications_of(const Schema& schema, ObjectId database) {
   std::vector<const Publication*> found;
-  for (const Object* object : schema.dependents_of(database)) {
+  for (const Object* object : schema.members_of(database)) {
     if (const auto* publication = object->as<Publication>()) found.push_back(publication);
   }
   return found;

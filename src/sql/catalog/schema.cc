@@ -170,12 +170,19 @@ std::vector<const Object*> Schema::dependents_of(ObjectId id) const {
   return dependents;
 }
 
+std::vector<const Object*> Schema::members_of(ObjectId id) const {
+  std::vector<const Object*> members = dependents_of(id);
+  // A view that says 'audit'::regnamespace depends on a namespace in which it does not lie.
+  std::erase_if(members, [&](const Object* object) { return object->parent != id; });
+  return members;
+}
+
 std::vector<const Object*> Schema::objects_in(ObjectId database) const {
   std::vector<const Object*> objects;
-  for (const Object* space : dependents_of(database)) {
+  for (const Object* space : members_of(database)) {
     if (space->kind() != ObjectKind::name_space) continue;
     objects.push_back(space);
-    std::ranges::copy(dependents_of(space->id), std::back_inserter(objects));
+    std::ranges::copy(members_of(space->id), std::back_inserter(objects));
   }
   std::ranges::sort(objects, {}, &Object::id);
   return objects;

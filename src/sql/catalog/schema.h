@@ -66,7 +66,9 @@ class Schema {
   std::vector<const Table*> tables() const;
   // The namespaces of a database, and all that lies in them.
   std::vector<const Object*> objects_in(ObjectId database) const;
-  // The objects that lie in this one, or that depend on it or on one of its columns.
+  // The objects that lie in this one, as a table does in its namespace.
+  std::vector<const Object*> members_of(ObjectId id) const;
+  // Those, and the objects that depend on it or on one of its columns.
   std::vector<const Object*> dependents_of(ObjectId id) const;
   // The foreign keys that refer to it, each with its table.
   std::vector<std::pair<const Table*, const ForeignKey*>> foreign_keys_to(ObjectId table) const;

@@ -194,7 +194,7 @@ std::vector<std::shared_ptr<const Object>> find_targets(const ast::GrantStmt& st
   for (const std::string_view name : statement.schemas) {
     const ObjectId space = require_named(session, schema, {.name = name})->id;
     session.require_usage_of(name);
-    for (const Object* object : session.catalog.schema()->dependents_of(space)) {
+    for (const Object* object : session.catalog.schema()->members_of(space)) {
       if (is_target_of(statement.target, *object))
         targets.push_back(session.catalog.schema()->object(object->id));
     }

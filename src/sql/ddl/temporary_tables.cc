@@ -11,7 +11,7 @@ namespace {
 
 void act_on_commit(SessionState& session) {
   std::vector<ObjectAddress> dropped;
-  for (const Object* object : session.catalog.schema()->dependents_of(temporary_namespace_id)) {
+  for (const Object* object : session.catalog.schema()->members_of(temporary_namespace_id)) {
     const auto* table = object->as<Table>();
     if (table == nullptr) continue;
     if (table->on_commit == OnCommit::drop) dropped.push_back({table->id});

@@ -92,7 +92,7 @@ std::vector<ObjectId> foreign_keys_named(const ast::ObjectName& name, bool is_de
        name.schema.empty() ? path.searched() : std::vector{path.require_namespace(schema, name.schema)}) {
     std::vector<ObjectId> keys;
     bool has_fixed = false;
-    for (const Object* object : schema.dependents_of(space)) {
+    for (const Object* object : schema.members_of(space)) {
       const auto* table = object->as<Table>();
       if (table == nullptr) continue;
       const Index* index = table->find_index(name.name);

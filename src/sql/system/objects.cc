@@ -95,7 +95,7 @@ Value sequence_last_value(Call call, Value relation) {
 }  // namespace
 
 void fill_databases(RowWriter& writer) {
-  for (const Object* object : writer.schema().dependents_of(cluster_id)) {
+  for (const Object* object : writer.schema().members_of(cluster_id)) {
     const auto* entry = object->as<DatabaseEntry>();
     if (entry == nullptr) continue;
     writer.add({{"oid", entry->id},
@@ -168,7 +168,7 @@ void fill_descriptions(RowWriter& writer) {
 }
 
 void fill_database_descriptions(RowWriter& writer) {
-  for (const Object* entry : writer.schema().dependents_of(cluster_id)) {
+  for (const Object* entry : writer.schema().members_of(cluster_id)) {
     if (entry->kind() != ObjectKind::database) continue;
     for (const Comment& comment : entry->comments) {
       writer.add({{"objoid", entry->id}, {"classoid", oids::pg_database}, {"description", comment.text}});
