@@ -712,3 +712,5 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A COMMIT that got `53000` had sent its NOTIFY](notify-refused-but-delivered.md) |
 |  | [`UNLISTEN *; LISTEN jobs` in one transaction lost notifications](notify-renewal-lost-notifications.md) |
 |  | [An index that a trigger had spoiled under 0.3.0 stayed in use](repair-index-spoiled-by-a-trigger.md) |
+|  | [With a zone lost, one frozen store stopped all commits within a second](store-charged-for-the-whole-log.md) |
+|  | [A standby that was a few seconds behind started cold](standby-cold-for-a-few-seconds.md) |

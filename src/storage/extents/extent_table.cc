@@ -66,6 +66,7 @@ Status ExtentTable::apply(const RedoBatch& batch) {
     records.clear();
   };
   bool has_records = false;
+  taken_bytes_ = 0;
   RETURN_IF_ERROR(batch.for_each_record([&](const page::Record& record) {
     has_records = true;
     records.push_back(record);
@@ -74,6 +75,8 @@ Status ExtentTable::apply(const RedoBatch& batch) {
   }));
   apply_gathered();
   applied_ = batch.end;
+  if (held_ != ShardSet::all())
+    skipped_bytes_ += std::max(batch.end - batch.start, taken_bytes_) - taken_bytes_;
   if (has_records) last_applied_at_ = io::now();  // Ticks go on when all else is quiet.
   log_applied.notify();
   if (!hot_pages_.empty()) page_got_hot.notify();
@@ -110,6 +113,7 @@ void ExtentTable::apply(const page::Record& record) {
   Extent& extent = find_or_add(id);
   const Slot slot = layout_.slot_of(record.page);
   extent.add(slot, record, applied_);
+  taken_bytes_ += record.encoded_size();
   if (extent.has_long_chain(slot)) hot_pages_.insert(record.page);
 }
 

@@ -56,6 +56,8 @@ class ExtentTable {
 
   const Layout& layout() const { return layout_; }
   Lsn applied() const { return applied_; }
+  // How much of the log that it has applied was of no concern to it.
+  uint64_t skipped_bytes() const { return skipped_bytes_; }
   // None until it has learnt, in this life, how far the log has come.
   std::optional<Lsn> target() const { return target_; }
   io::Instant last_applied_at() const { return last_applied_at_; }
@@ -126,6 +128,8 @@ class ExtentTable {
   io::Signal load_ended_;
   std::set<PageId> hot_pages_;
   Lsn applied_{};
+  uint64_t skipped_bytes_ = 0;
+  uint64_t taken_bytes_ = 0;  // Of the present batch.
   std::optional<Lsn> target_;
   io::Instant last_applied_at_ = io::now();
 

@@ -52,6 +52,7 @@ Status Relay::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Deadline dea
   batch.end = from + batch.bytes.size();
   batch.is_excerpt = false;
   provenance().advance_to(batch.end);
+  tracker_.on_log(from, batch.bytes, options_.layout, log_limit_bytes_);
   return {};
 }
 
@@ -147,6 +148,7 @@ Result<std::string> Relay::answer(Session& session, const io::Message& request) 
 LogReply Relay::fetch_log(const LogRequest& request) {
   LogReply reply;
   const Status read = feed_.read(request.from, reply.groups, io::after(longest_wait_for_log));
+  if (read.ok()) tracker_.on_read_by_standby(request.from, io::now());
   if (!read.ok()) reply.groups.clear();
   reply.is_gone = read.is(Code::not_found) || read.is(Code::corrupt);
   reply.timeline = feed_.lineage().current();  // Last, so that it covers the groups.

@@ -486,6 +486,54 @@ TEST(Spreading, TheLogIsNotFreedWhileTwoHoldersOfAShardCannotFlush) {
   });
 }
 
+// FT6. With a zone lost, the shards of a frozen store have one holder that moves on.
+TEST(Spreading, StoresThatCannotFlushHoldUpCommitsOnlyOnceTheirOwnRedoFillsThem) {
+  for (const bool are_frozen : {true, false}) {
+    io::Simulation simulation(1);
+    simulation.run([&] {
+      NodeOptions options = SimulatedFleet::small_options();
+      options.log_limit_bytes = 256 * MiB;
+      SimulatedFleet fleet(simulation, options);
+      spread_over_six(fleet);
+      const Placement placement = *fleet.balancer().placement();
+      const auto holds = [&](size_t node, PageId id) {
+        return placement.shards[placement.shard_of_page(id)].current.contains(
+            *placement.index_of(fleet.address(node)));
+      };
+      const auto first_page_that = [&](auto is_suitable) {
+        PageId id{SimulatedFleet::page_count};
+        while (!is_suitable(id) && raw(id) < 10'000) id = id + 1;
+        return id;
+      };
+      const PageId theirs = first_page_that([&](PageId id) { return holds(3, id) && holds(4, id); });
+      const PageId of_others = first_page_that([&](PageId id) { return !holds(3, id) && !holds(4, id); });
+      ASSERT_LT(raw(std::max(theirs, of_others)), 10'000);
+      uint64_t written = 0;
+      const auto write = [&](PageId id, uint64_t bytes) -> Status {
+        log::Tail& tail = fleet.writer().tail();
+        for (const Lsn end = tail.end() + bytes; tail.end() < end;) {
+          ASSIGN_OR_RETURN(log::Tail::Reservation room, tail.reserve(3 * page::page_bytes, io::after(10s)));
+          fleet.model().skip_to(tail.end());
+          // Each goes to a new page of that shard, since redo for a hot page takes no room.
+          const uint64_t extent_pages = options.layout.extent_pages;
+          const uint64_t offset =
+              written / extent_pages * extent_pages * shard_count + written % extent_pages;
+          tail.append(room, fleet.model().format(id + offset, 100));
+          ++written;
+        }
+        return tail.wait_durable(tail.end(), io::after(10s));
+      };
+
+      for (const size_t node : {3, 4})
+        are_frozen ? fleet.machine(node).pause() : fleet.node(node).set_flusher_paused(true);
+      if (!are_frozen) ASSERT_OK(write(theirs, 3 * options.store_buffer_bytes));
+      const uint64_t promised_bytes = options.store_buffer_bytes + page::max_group_bytes;
+      EXPECT_OK(write(of_others, promised_bytes + 4 * MiB));
+      EXPECT_CODE(write(theirs, promised_bytes + 4 * MiB), Code::overloaded);
+    });
+  }
+}
+
 TEST(Spreading, EverythingSurvivesAPowerCutAndAWipedDisk) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

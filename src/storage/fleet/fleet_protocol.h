@@ -41,7 +41,7 @@ struct RedoReply {
   }
 };
 
-// A standby wants the log as it is, in groups. It holds nothing back by that.
+// A standby wants the log as it is, in groups. It holds up no commit by that (FT7).
 struct LogRequest {
   Lsn from{};
 

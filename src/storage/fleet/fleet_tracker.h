@@ -10,12 +10,18 @@
 //        primary could replace them.
 //   FT5. Whoever may take a backup can have log kept, and no more. Its reports are bounded (R7), take the
 //        place of no store's, and are passed on to nobody.
+//   FT6. A store's promise is used up only by the redo of its own shards. So one that is silent for a while
+//        holds nobody up before its buffer would really be full.
+//   FT7. It also asks for the log that a standby is reading, for a few seconds after each read. The stores
+//        fall idle in a takeover, and their checkpoint would free what the standby has yet to apply.
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "log/redo_feed.h"
 #include "storage/fleet/fleet_protocol.h"
+#include "storage/fleet/shard_bytes.h"
 
 namespace spillway::storage {
 
@@ -23,9 +29,12 @@ class FleetTracker {
  public:
   void on_own_report(const StoreReport& report, const SharedPlacement& placement);
   void on_report(const StoreReport& report, io::Instant now);
+  // For the log as this node's own store reads it.
+  void on_log(Lsn start, Bytes groups, const Layout& layout, uint64_t log_limit_bytes);
+  void on_read_by_standby(Lsn position, io::Instant now);
   // Forgets the reports of stores whose pages are of another history.
   void keep_only_history(const log::Lineage& lineage);
-  // Forgets the silent stores that the placement does not name.
+  // Forgets the silent stores that the placement does not name, and old reads of standbys.
   void forget_strangers(io::Instant now);
 
   // `oldest` is where the keeper's log starts.
@@ -40,12 +49,15 @@ class FleetTracker {
   };
 
   void add_holders(log::StoreProgress& progress) const;
+  std::vector<Lsn> promises_of(std::span<const StoreReport* const> reports) const;
   Lsn wanted_from(Lsn oldest) const;
 
   StoreReport own_;
   SharedPlacement placement_;
   std::map<io::Address, Heard> others_;
   std::map<io::Address, Heard> backups_;
+  std::map<io::Instant, Lsn> standbys_;  // The least position that was read in each of the last seconds.
+  ShardBytes shard_bytes_;
   Lsn checkpoint_{};
 };
 

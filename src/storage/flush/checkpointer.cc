@@ -179,8 +179,9 @@ void Checkpointer::send_report() {
   report_.kept = report_.kept & table_.held();
   // Redo takes about as much room in a buffer as in the log, or less. A whole group more is promised, so
   // that the largest commit goes through even where the buffer is tiny. Once the buffer is full, the
-  // promise stands still. If it followed what is really left, it would recede as the writer came near,
-  // who would then be slowed for ever and never told why (P4).
+  // promise moves only by the redo of other stores (FT6). If it followed what is really left, it would recede
+  // as the writer came near, who would then be slowed for ever and never told why (P4).
+  report_.can_apply_until += table_.skipped_bytes() - std::exchange(skipped_bytes_, table_.skipped_bytes());
   if (table_.buffered_bytes() <= options_.buffer_bytes) {
     report_.can_apply_until =
         table_.applied() + (options_.buffer_bytes - table_.buffered_bytes() + page::max_group_bytes);

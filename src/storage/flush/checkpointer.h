@@ -58,6 +58,7 @@ class Checkpointer {
   std::optional<io::Instant> under_way_since_;
   bool is_failing_ = false;
   StoreReport report_;
+  uint64_t skipped_bytes_ = 0;                // The table's, as of that report.
   std::optional<uint64_t> written_revision_;  // None after a write that failed.
   log::TimelineId written_timeline_ = manifests_.found().point.timeline;
   io::Instant written_at_ = io::now();

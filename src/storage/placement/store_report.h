@@ -11,7 +11,8 @@ struct StoreReport {
 
   StoreIdentity store;
   Lsn applied{};
-  Lsn can_apply_until{};  // Without waiting for its flusher.
+  // Without waiting for its flusher. Each byte of redo for other stores' shards takes it a byte further.
+  Lsn can_apply_until{};
   // After a power cut it would go on from here, and have all earlier changes to the `sound` shards.
   Lsn replay_from{};
   ShardSet sound;

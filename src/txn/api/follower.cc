@@ -24,8 +24,12 @@ constexpr io::Duration pause_between_reads = 25ms;
 constexpr io::Duration pause_while_awaited = 5ms;
 constexpr io::Duration longest_lag = 1s;
 // In a takeover. A cold start is slow for minutes, so it is worth waiting while the log comes in.
-constexpr io::Duration longest_standstill = 500ms;
-constexpr io::Duration longest_catch_up = 3s;
+constexpr io::Duration time_between_looks = 500ms;
+constexpr io::Duration longest_standstill = 2s;
+constexpr io::Duration longest_slow_catch_up = 3s;
+constexpr io::Duration longest_catch_up = 60s;
+// Less says that the link is at fault, and not that much log was left.
+constexpr double least_bytes_per_second = 1 * MiB;
 constexpr io::Duration longest_flush = 200ms;
 
 // The stores may be ahead of a standby, and name versions that it has yet to reach. It then waits for those.
@@ -230,13 +234,21 @@ class Follower::Parts {
   Status catch_up(Lsn position) {
     reader_.hurry();
     note_that_log_is_awaited();
-    const io::Deadline deadline = io::after(longest_catch_up);
-    while (true) {
+    const io::Instant began = io::now();
+    const Lsn first = tail_.durable();
+    for (io::Instant gained_at = began;;) {  // FO4.
       const Lsn before = tail_.durable();
-      const Status waited = tail_.wait_durable(position, std::min(deadline, io::after(longest_standstill)));
+      const Status waited = tail_.wait_durable(position, io::after(time_between_looks));
       if (!waited.is(Code::timed_out)) return waited;
-      if (tail_.durable() == before || io::now() >= deadline)
-        return error(Code::timed_out, "it is {} behind the log", format_size(position - before));
+      const Lsn reached = tail_.durable();
+      if (reached > before) gained_at = io::now();
+      const io::Duration elapsed = io::now() - began;
+      const double pace = static_cast<double>(reached - first) / io::to_seconds(elapsed);
+      const bool will_arrive =
+          pace >= least_bytes_per_second && io::now() - gained_at < longest_standstill &&
+          pace * io::to_seconds(longest_catch_up) >= static_cast<double>(position - first);
+      if (!will_arrive && (reached == before || elapsed >= longest_slow_catch_up))
+        return error(Code::timed_out, "it is {} behind the log", format_size(position - reached));
     }
   }
 

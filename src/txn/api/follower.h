@@ -2,8 +2,11 @@
 // that a takeover starts warm. docs/internals/standby.md explains it. One task at a time may call it.
 //   FO1. It hands its pool's state over only to a writer of the same timeline, and only once it has applied
 //        exactly the redo that lies before that writer's start. In any doubt the writer starts cold.
-//   FO2. Neither the primary nor the keepers wait for it or keep log for it.
+//   FO2. Neither the primary nor the keepers wait for it. They keep log for it only while it reads, and
+//        they have room.
 //   FO3. After a failure it does nothing more. Make a new one.
+//   FO4. A takeover waits for it as long as it gains at a pace that will get it there within a minute. One
+//        that gets nothing is given up after half a second, and one that only creeps after three.
 #pragma once
 
 #include <functional>

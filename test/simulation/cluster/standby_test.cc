@@ -214,6 +214,35 @@ TEST_F(Standbys, OneReplacesAPrimaryThatCrawlsWithoutWaitingForItsWorkersOrForAF
   });
 }
 
+// FO4. The takeover also outlasts its usual limit of ten seconds.
+TEST_F(Standbys, ATakeoverWaitsForOneThatIsBehindAsLongAsItGains) {
+  run(2, 2, [&] {
+    NodeMachine* const standby = standbys()[0];
+    standby->machine().pause();
+    cluster_->primary()->machine().run([&] {
+      Transaction writer(*bank_->leader());
+      for (int round = 0; round < 24; ++round) {
+        ASSERT_OK(writer.begin());
+        const TreeId tree = *writer.create_tree();
+        for (int row = 0; row < 512; ++row)
+          ASSERT_OK(writer.put(tree, fmt::format("{:04}", row), std::string(2000, 'x')));
+        ASSERT_OK(writer.commit());
+        ASSERT_OK(writer.begin());
+        ASSERT_OK(writer.drop_tree(tree));
+        ASSERT_OK(writer.commit());
+      }
+    });
+    simulation_.network().limit_bandwidth(standby->name(), 2 * MiB);
+    cluster_->primary()->crash();
+    standby->machine().resume();
+    const io::Instant began = io::now();
+    await([&] { return cluster_->primary() == standby; });
+    EXPECT_GT(io::now() - began, 10s);
+    EXPECT_EQ(metric(standby, "started_warm"), 1);
+    simulation_.network().limit_bandwidth(standby->name(), 0);
+  });
+}
+
 TEST_F(Standbys, AColdOneIsNamedAndLeavesTheTakeoverToAWarmOne) {
   run(3, 3, [&] {
     for (size_t cold : {0, 1, 0}) {
