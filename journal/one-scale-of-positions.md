@@ -31,12 +31,26 @@ That matters only to a slot or a publication that is made later.
 
 While a slot or a publication is being made, every omission is stored, and the maker first waits for the commits under way that store nothing. A new primary assumes that there was one at its end.
 
+## Keeping pace with the log
+
+At first the position counted only what the feed stores, so it stood still without a slot, and nearly so under writes to other tables. That was a wrong guess about its users.
+A test that wrote to an unpublished table until the position had risen by 1 MiB never ended, and wrote 47 GB. A monitor of the log's rate would have shown zero.
+
+| Option | Verdict |
+|---|---|
+| Let each commit that stores nothing move the end | Rejected. A snapshot could not read that position, since no key holds it |
+| Skip only while no slot has a backlog | Rejected. One stored omission is a backlog |
+| Skip, and let skipped bytes count towards `max_slot_wal_keep_size` as in PostgreSQL | Rejected. A slot on a side table would be lost to the payments' log |
+| **Skip once a second by what the log has gained on the feed, and record each segment's skipped bytes** | Chosen (RP10). Only reasoning compared these |
+
+A database that never had a slot has no record, and should not write one each second. It shows the snapshot's place in the log, and its first record begins 4 GiB beyond that.
+
 ## What it costs
 
 - A commit that stores nothing counts itself in its stripe, under the latch that it already holds.
 - Making a slot, CREATE PUBLICATION while a slot exists, and IDENTIFY_SYSTEM each commit one more record.
 - The refusal can be needless, since a commit just before the snapshot cannot be told from one just after it.
-- Without a slot, the position stands still. `spillway_log_position()` and the metric `spillway_log_end_bytes` follow the log.
+- While other tables are written, the feed's record is written once a second.
 
 ## Tests
 

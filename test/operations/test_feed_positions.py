@@ -197,6 +197,34 @@ def test_a_snapshot_keeps_its_position_while_the_feed_moves_to_other_trees(sourc
             stream(source, position)
 
 
+def fill_until_the_position_has_risen(cluster, by):
+    """With rows that nobody publishes."""
+    cluster.sql("CREATE TABLE IF NOT EXISTS filler (memo text)")
+    with cluster.connect() as session:
+        start = note(session)
+        session.execute(f"INSERT INTO filler SELECT md5(n::text) FROM generate_series(1, {by // 32}) n")
+        eventually(lambda: note(session) >= start + by)
+        return note(session)
+
+
+def test_any_write_moves_the_position_and_costs_a_slot_nothing():
+    with Cluster(memory_nodes=0, standbys=0) as cluster:
+        cluster.sql(f"CREATE TABLE payment (id serial PRIMARY KEY, memo text); {PUBLISH}")
+        cluster.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '1MB'")
+        without_slot = fill_until_the_position_has_risen(cluster, 1 << 20)
+        [(start,)] = cluster.sql("SELECT lsn::text FROM pg_create_logical_replication_slot('idle', 'pgoutput')")
+        assert number_of(start) > without_slot
+        for _ in range(3):
+            cluster.sql(PAY)
+            fill_until_the_position_has_risen(cluster, 2 << 20)
+        cluster.run("down")
+        cluster.up()
+        fill_until_the_position_has_risen(cluster, 1 << 20)
+        assert cluster.sql("SELECT wal_status, safe_wal_size > 1000000 FROM pg_replication_slots") == [("reserved", True)]
+        cluster.sql("SELECT pg_drop_replication_slot('idle')")
+        fill_until_the_position_has_risen(cluster, 1 << 20)
+
+
 def test_an_idle_slot_starts_where_identify_system_says_after_a_full_stop(source):
     source.sql(PUBLISH)
     source.sql(MAKE_SLOT.format("connector"))

@@ -217,6 +217,12 @@ FeedPosition FeedLog::leave_gap() {
   return last;
 }
 
+void FeedLog::skip(uint64_t bytes) {
+  const std::lock_guard held(stripes_);
+  const std::lock_guard no_draw(end_.latch);
+  end_.last += bytes;
+}
+
 uint64_t FeedLog::join_round() {
   const uint64_t round = round_.load();
   return round % 2 == 1 ? round : round_.fetch_or(1) | 1;

@@ -142,6 +142,8 @@ class FeedLog {
   bool has_unstored_commit() const;
   // FL6. It gives the last position at which a commit has stored nothing. The end is then beyond that.
   FeedPosition leave_gap();
+  // It moves the end on, and no transaction lies in between.
+  void skip(uint64_t bytes);
 
   // The tree is empty, and all segments but the last have ended.
   void begin_segment(TreeId tree);

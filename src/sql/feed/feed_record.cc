@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
+#include "txn/history/snapshots.h"
 
 namespace spillway::sql {
 namespace {
@@ -42,6 +43,8 @@ std::string FeedRecord::encode() const {
   out.put(first_kept).put(end).put_vector(trees).put_vector(segments);
   out.put(static_cast<uint32_t>(unstored_before.size()));
   for (const auto& [publication, position] : unstored_before) out.put(publication).put(position);
+  out.put(static_cast<uint32_t>(skipped_bytes.size()));
+  for (const auto& [tree, skipped] : skipped_bytes) out.put(tree).put(skipped);
   for (const ReplicationSlot& slot : slots) {
     if (!slot.is_temporary)
       out.put_sized(slot.name)
@@ -73,6 +76,8 @@ FeedRecord FeedRecord::decode(Bytes bytes) {
   if (mark == mark_of_second_format) skip_old_backlog(in);
   for (auto count = mark == mark_of_third_format ? in.get<uint32_t>() : 0; count > 0 && in.ok(); --count)
     record.unstored_before.insert({in.get<ObjectId>(), in.get<FeedPosition>()});
+  for (auto count = mark == mark_of_third_format ? in.get<uint32_t>() : 0; count > 0 && in.ok(); --count)
+    record.skipped_bytes.insert({in.get<TreeId>(), in.get<uint64_t>()});
   while (in.ok() && !in.at_end()) {
     ReplicationSlot slot{.name = std::string(in.get_sized()),
                          .database = in.get<ObjectId>(),
@@ -121,9 +126,11 @@ FeedPosition feed_position_of(Database& database, std::optional<Snapshot> snapsh
   or_fail(transaction.begin({.isolation = Isolation::snapshot, .read_only = true}));
   if (snapshot) or_fail(transaction.import_snapshot(std::move(*snapshot)));
   std::string bytes;
-  if (!or_fail(transaction.get(first_tree, FeedRecord::key(), bytes))) return start_of_feed;
+  const bool has_record = or_fail(transaction.get(first_tree, FeedRecord::key(), bytes));
+  const View view = or_fail(transaction.view());
+  if (!has_record) return FeedPosition{raw(start_of_feed) + raw(or_fail(view.export_snapshot())->position)};
   FeedRecord record = FeedRecord::decode(bytes);
-  record.find_end(or_fail(transaction.view()));
+  record.find_end(view);
   return record.end;
 }
 

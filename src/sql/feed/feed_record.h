@@ -69,11 +69,13 @@ struct FeedRecord {
   std::vector<FeedLog::Segment> segments;
   // RP9. For each new publication, the last position at which a commit before it has stored nothing.
   std::map<ObjectId, FeedPosition> unstored_before;
+  std::map<TreeId, uint64_t> skipped_bytes;  // RP10. In the range of each segment.
   std::vector<ReplicationSlot> slots;
 };
 
 // The position of that snapshot or of a new one, on a primary or a standby. The snapshot shows every commit
-// that ends there or before, and none that ends later.
+// that ends there or before, and none that ends later. While there is no record, it is the snapshot's place in the
+// write-ahead log, and the first record begins beyond that (RP10).
 FeedPosition feed_position_of(Database& database, std::optional<Snapshot> snapshot = std::nullopt);
 
 }  // namespace spillway::sql

@@ -23,6 +23,10 @@ constexpr size_t feed_trees = 56;
 constexpr uint64_t least_segment_bytes = 32 * MiB;
 // More than any primary can have written since the record.
 constexpr uint64_t least_gap_bytes = uint64_t{1} << 48;
+// More than the log can grow while the first record is written, or lose in a failover.
+constexpr uint64_t first_skip_bytes = 4 * GiB;
+// Recording a skip writes log too, which must not lead to the next.
+constexpr uint64_t least_skip_bytes = 64 * KiB;
 // So that the record of an idle database does not change with every reading.
 constexpr uint64_t unit_of_recorded_room_bytes = GiB;
 
@@ -99,7 +103,9 @@ void ReplicationSlots::open(Database& database) {
   FeedRecord found = FeedRecord::decode(recorded_);
   if (found.trees.size() != feed_trees) fail_damaged_feed();
   trees_ = found.trees;
+  has_record_ = true;
   recorded_end_ = found.end;
+  skipped_bytes_ = found.skipped_bytes;
   if (found.room_bytes > 0) disk_room_.note(found.room_bytes);
 
   SlotLoss loss = loss_since(found, lineage);
@@ -116,6 +122,7 @@ void ReplicationSlots::open(Database& database) {
   adopt_slots(found.slots);
   log_.resume(found.first_kept, found.end, {found.segments.begin(), found.segments.end()},
               !std::ranges::all_of(found.slots, &ReplicationSlot::is_lost));
+  lead_bytes_ = log_.end().last - end_of_write_ahead_log();
   if (!is_abandoned && !has_slots_of_other_timeline) return;
   has_unrecorded_verdict_ = true;
   try {
@@ -157,7 +164,7 @@ void ReplicationSlots::require_reachable_log() const {
 
 void ReplicationSlots::prepare_start() try {
   log_.leave_gap();
-  if (log_.settled() == recorded_end_) return;
+  if (has_record_ && log_.settled() == recorded_end_) return;
   require_reachable_log();
   const std::unique_lock alone = take_turn();
   record([](FeedRecord&) {});
@@ -373,9 +380,9 @@ bool ReplicationSlots::give_up_tree(TreeId tree) {
 
 void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectId)> database_exists) {
   const std::lock_guard alone(changing_);
-  if (log_.segments().empty()) return;
+  if (!has_record_) return;
   limit_bytes_ = limit_bytes;
-  log_.try_to_end_former_segment();
+  if (log_.try_to_end_former_segment()) keep_pace();
   record([&](FeedRecord& next) {
     std::erase_if(next.slots, [&](const ReplicationSlot& slot) { return !database_exists(slot.database); });
     FeedPosition needed = next.end;
@@ -383,8 +390,11 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
       if (!slot.is_lost()) needed = std::min(needed, slot.confirmed);
     }
     std::erase_if(next.unstored_before, [needed](const auto& entry) { return entry.second <= needed; });
-    const FeedPosition allowed{raw(next.end) - std::min(raw(next.end), limit_bytes)};  // RP4.
-    next.drop_segments_until(std::max(needed, allowed), SlotLoss::fell_behind);
+    for (const FeedLog::Segment& segment : next.segments) {  // RP4.
+      if (segment.end <= next.end && stored_bytes_after(segment.end) >= limit_bytes)
+        needed = std::max(needed, segment.end);
+    }
+    next.drop_segments_until(needed, SlotLoss::fell_behind);
   });
   const std::deque<FeedLog::Segment> segments = log_.segments();
   for (const TreeId tree : trees_) {
@@ -393,15 +403,47 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
   begin_segment_if_due();
 }
 
+uint64_t ReplicationSlots::end_of_write_ahead_log() const {
+  return raw(txn::DatabaseParts::engine_of(*database_).tail().durable());
+}
+
+// RP10. All segments but the last have ended, so the skip lies in that one.
+void ReplicationSlots::keep_pace() {
+  const auto behind_bytes = static_cast<int64_t>(end_of_write_ahead_log() + lead_bytes_ - log_.end().last);
+  if (behind_bytes < static_cast<int64_t>(least_skip_bytes)) return;
+  const std::deque<FeedLog::Segment> segments = log_.segments();
+  if (!segments.empty()) {
+    const std::lock_guard held(mutex_);
+    skipped_bytes_[segments.back().tree] += behind_bytes;
+  }
+  log_.skip(behind_bytes);
+}
+
+uint64_t ReplicationSlots::stored_bytes_after(FeedPosition position) const {
+  const FeedPosition settled = log_.settled();
+  const std::deque<FeedLog::Segment> segments = log_.segments();
+  FeedPosition begin = log_.first_kept();
+  uint64_t bytes = 0;
+  const std::lock_guard held(mutex_);
+  for (const FeedLog::Segment& segment : segments) {
+    const FeedPosition end = std::max(begin, std::min(segment.end, settled));
+    const uint64_t whole = raw(end) - raw(begin);
+    const auto skipped = skipped_bytes_.find(segment.tree);
+    const uint64_t stored = whole - (skipped == skipped_bytes_.end() ? 0 : std::min(whole, skipped->second));
+    if (end > position) bytes += std::min(stored, raw(end) - raw(position));
+    begin = end;
+  }
+  return bytes;
+}
+
 // The gap of an abandoned feed counts too, so no new slot goes on in a damaged tree.
 void ReplicationSlots::begin_segment_if_due() {
   if (!log_.try_to_end_former_segment()) return;
   const std::deque<FeedLog::Segment> segments = log_.segments();
-  const uint64_t end = raw(log_.settled());
-  const uint64_t kept_bytes = end - raw(log_.first_kept());
+  const uint64_t kept_bytes = stored_bytes_after({});
   const FeedPosition last_begin = segments.size() > 1 ? segments[segments.size() - 2].end : log_.first_kept();
   const uint64_t full_bytes = std::max(kept_bytes / 5, std::min(least_segment_bytes, limit_bytes_ / 4));
-  if (segments.empty() || (end > raw(last_begin) + full_bytes && segments.size() < feed_trees))
+  if (segments.empty() || (stored_bytes_after(last_begin) > full_bytes && segments.size() < feed_trees))
     begin_segment();
 }
 
@@ -413,6 +455,8 @@ void ReplicationSlots::begin_segment() {
                                                      next.trees.begin() + 1;
     tree = next.trees[index % feed_trees];
     if (!trees_.empty()) make_empty(tree);
+    // The range of the first segment takes in all that was skipped before it.
+    next.skipped_bytes[tree] = next.segments.empty() ? raw(next.end) - raw(next.first_kept) : 0;
     next.segments.push_back({tree});
   });
   empty_trees_.erase(tree);
@@ -449,15 +493,22 @@ void ReplicationSlots::write_record(absl::FunctionRef<void(FeedRecord&)> change)
   or_fail(transaction.begin({.isolation = Isolation::read_committed}));
   const std::deque<FeedLog::Segment> segments = log_.segments();
   const uint64_t room_bytes = disk_room_.bytes();
+  FeedPosition end = std::max(log_.settled(), recorded_end_.load());
+  if (!has_record_) {  // RP10. No commit stores anything yet, so none need be settled.
+    lead_bytes_ = raw(start_of_feed) + first_skip_bytes;
+    keep_pace();
+    end = FeedPosition{log_.end().last.load()};
+  }
   FeedRecord next{.history = history_,
                   .timeline = timeline_,
                   .unproven_release = unproven_release_,
                   .room_bytes = room_bytes == 0 ? 0 : room_bytes | (unit_of_recorded_room_bytes - 1),
                   .first_kept = log_.first_kept(),
-                  .end = log_.settled(),
+                  .end = end,
                   .trees = trees_,
                   .segments = {segments.begin(), segments.end()},
                   .unstored_before = unstored_before_,
+                  .skipped_bytes = skipped_bytes_,
                   .slots = all()};
   while (next.trees.size() < feed_trees) next.trees.push_back(or_fail(transaction.create_tree()));
   change(next);
@@ -467,11 +518,13 @@ void ReplicationSlots::write_record(absl::FunctionRef<void(FeedRecord&)> change)
 
   recorded_ = std::move(bytes);
   has_unrecorded_verdict_ = false;
+  has_record_ = true;
   recorded_end_ = next.end;
   trees_ = next.trees;
   {
     const std::lock_guard held(mutex_);
     unstored_before_ = next.unstored_before;
+    skipped_bytes_ = next.skipped_bytes;
   }
   adopt_slots(next.slots);  // First, since a reader that misses a segment must find its slot lost.
   for (const FeedLog::Segment& segment : segments) {

@@ -16,6 +16,8 @@
 //   RP9. A stream from a snapshot's position skips no commit that the snapshot lacks. Some commits store
 //        nothing (FL6), so each new slot and each new publication begins beyond their positions. A consumer
 //        that asks to skip ahead to one of those is refused.
+//   RP10. Positions keep pace with the write-ahead log, since monitors and connectors expect any write to move them.
+//         Each tidy() skips what the log has grown by more than the feed. Skipped bytes count towards no limit.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -50,6 +52,9 @@ class ReplicationSlots {
   }
   DiskRoom& disk_room() { return disk_room_; }
   FeedPosition recorded_end() const { return recorded_end_; }
+  bool has_record() const { return has_record_; }
+  // Without what was skipped (RP10). Within one segment, that is known only for the whole.
+  uint64_t stored_bytes_after(FeedPosition position) const;
   // So that a slot which is made before the next commit starts at the position that snapshots show.
   void prepare_start();
 
@@ -99,6 +104,8 @@ class ReplicationSlots {
   void await_unstored_commits(const FeedLog::StrictOmissions& guard) const;
   void require_complete_from(FeedPosition position, const Publication& publication) const;
   void adopt_slots(const std::vector<ReplicationSlot>& recorded);
+  uint64_t end_of_write_ahead_log() const;
+  void keep_pace();
   void begin_segment_if_due();
   void begin_segment();
   void make_empty(TreeId tree);
@@ -110,21 +117,25 @@ class ReplicationSlots {
   std::atomic<bool> has_unrecorded_verdict_ = false;  // RP8.
   FeedLog log_;
   DiskRoom disk_room_;
+  std::atomic<bool> has_record_ = false;
   std::atomic<FeedPosition> recorded_end_{};
   std::atomic<uint64_t> limit_bytes_ = 0;
 
-  // Held while the record is written, and for all that must be recorded. It guards the next three.
+  // Held while the record is written, and for all that must be recorded. It guards the next four.
   io::Mutex changing_;
   std::string recorded_;
   // All that may hold a segment. They are made once and used in turn, since a transaction cannot write to a
   // tree that is newer than its snapshot.
   std::vector<TreeId> trees_;
   std::set<TreeId> empty_trees_;  // As far as that is known.
+  uint64_t lead_bytes_ =
+      0;  // RP10. The feed's end less the log's, when they were last level. It may wrap around.
 
   mutable std::mutex mutex_;
   std::map<std::string, ReplicationSlot, std::less<>> slots_;
   std::map<ObjectId, Publication> dropped_;
   std::map<ObjectId, FeedPosition> unstored_before_;  // As in the record. It changes only under both mutexes.
+  std::map<TreeId, uint64_t> skipped_bytes_;          // Likewise, but the record may be behind.
 };
 
 }  // namespace spillway::sql

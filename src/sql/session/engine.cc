@@ -133,7 +133,7 @@ void Engine::tend_change_feed() {
   ReplicationSlots& slots = workspace_->replication_slots();
   while (io::sleep_for(std::chrono::seconds(1)).ok()) {
     workspace_->notifications().expire();
-    if (slots.log().segments().empty()) continue;
+    if (!slots.has_record()) continue;
     const auto exists = [this](ObjectId id) {
       return catalog_->as_of(LogPosition{}).schema->find<DatabaseEntry>(id) != nullptr;
     };

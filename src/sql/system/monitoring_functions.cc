@@ -15,7 +15,7 @@ int64_t start_time() {
   return timestamp_from_unix_micros(start_of_process.time_since_epoch() / std::chrono::microseconds(1));
 }
 
-// It is no pg_lsn, since all of those count the change feed.
+// It is no pg_lsn, since all of those are positions of the change feed.
 int64_t log_position(Call call) {
   Transaction& transaction = Execution::of(call.context).transaction();
   const LogPosition position = transaction.visible_position();

@@ -136,8 +136,7 @@ void fill_replication_slots(RowWriter& writer) {
     const ReplicationSlot::Claim claim = slot.claim.lock();
     const Value position = as_lsn(slot.confirmed);
     const uint64_t limit_bytes = slots.limit_bytes();
-    const auto safe_bytes =
-        static_cast<int64_t>(raw(slot.confirmed) + limit_bytes - raw(slots.log().settled()));
+    const auto safe_bytes = static_cast<int64_t>(limit_bytes - slots.stored_bytes_after(slot.confirmed));
     writer.add({{"slot_name", slot.name},
                 {"plugin", "pgoutput"},
                 {"slot_type", "logical"},
