@@ -43,6 +43,25 @@ def test_status_names_a_full_etcd(start_cluster):
     eventually(lambda: cluster.status()["health"] == "healthy")
 
 
+def test_status_names_an_etcd_that_refuses_the_nodes(start_cluster):
+    cluster = start_cluster()
+
+    def call(method, request, **headers):
+        url = f"{cluster.etcd_url()}/v3/auth/{method}"
+        with urllib.request.urlopen(urllib.request.Request(url, json.dumps(request).encode(), headers), timeout=30) as answer:
+            return json.load(answer)
+
+    root = {"name": "root", "password": "for-a-test"}
+    call("user/add", root)
+    call("role/add", {"name": "root"})
+    call("user/grant", {"user": "root", "role": "root"})
+    call("enable", {})
+    eventually(lambda: "is refused by etcd" in cluster.run("status").stdout)
+    assert cluster.status()["health"] == "degraded"
+    call("disable", {}, Authorization=call("authenticate", root)["token"])
+    eventually(lambda: cluster.status()["health"] == "healthy")
+
+
 @pytest.mark.parametrize("saved, typed", [("sesame\r\n", "sesame"), ("\ufeffsesame\r\n", "sesame"), ("two\u00a0words\n", "two\u00a0words")])
 def test_a_password_file_may_come_from_any_editor(start_cluster, saved, typed):
     cluster = start_cluster(standbys=0, memory_nodes=0)

@@ -75,6 +75,7 @@ void Presence::stay_registered() {
     // Whether a store was removed may depend on its record, so the primary must have seen that first.
     if (status.ok() && (self_.is_page_store() ? registered_ : !registered_)) warn_if_removed();
     registered_ = status.ok();
+    is_refused_by_etcd_ = is_refusal_by_etcd(status);
     if (self_.kind == NodeKind::database) {
       const Result<bool> is_full = registered_ ? registry_.is_full() : false;
       is_etcd_full_ = is_full.ok() && *is_full;
@@ -163,6 +164,9 @@ NodeStatus Presence::status() const {
     if (!more.empty()) status.trouble += (status.trouble.empty() ? "" : "; and it ") + more;
   };
   add_trouble(environment_.network().trouble_with_names());
+  if (is_refused_by_etcd_)
+    add_trouble(
+        "is refused by etcd, so no node can join; turn etcd's authentication off and its JSON gateway on");
   if (is_etcd_full_)
     add_trouble("finds etcd full, so no node can join; compact and defragment etcd, and disarm its alarm");
   status.name = self_.name;

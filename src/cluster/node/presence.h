@@ -38,6 +38,7 @@ class Presence {
   const io::Instant started_ = io::now();
   Registry registry_;
   bool registered_ = false;
+  bool is_refused_by_etcd_ = false;
   bool is_etcd_full_ = false;
   bool has_warned_of_removal_ = false;
   bool leaves_name_to_another_ = false;

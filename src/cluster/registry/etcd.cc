@@ -2,6 +2,9 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/ids.h"
 #include "cluster/http/http.h"
 #include "io/tasks/task.h"
@@ -40,10 +43,19 @@ std::string_view hint_for(std::string_view failure) {
     return " (its JSON gateway is off; give it enable-grpc-gateway: true)";
   if (failure.find("user name is empty") != std::string_view::npos)
     return " (Spillway does not log in to etcd; turn its authentication off, and use client certificates)";
+  if (failure.find("CommonName") != std::string_view::npos)
+    return " (with its authentication on, it refuses a certificate that has a CommonName; turn that "
+           "authentication off)";
   return {};
 }
 
 }  // namespace
+
+bool is_refusal_by_etcd(const Status& failure) {
+  return std::ranges::any_of(std::array{400, 401, 403, 404}, [&](int code) {
+    return failure.message().find(fmt::format(" answered {}:", code)) != std::string_view::npos;
+  });
+}
 
 Result<std::optional<Etcd::Entry>> Etcd::get(const std::string& key) {
   ASSIGN_OR_RETURN(const std::vector<Entry> entries, read_range({{"key", encode(key)}}));

@@ -15,6 +15,9 @@ namespace spillway::cluster {
 // Of a key's last change. Zero is that of a key which does not exist.
 enum class Revision : int64_t {};
 
+// Whether this failure of a call is etcd's refusal to serve the caller, which no wait will mend.
+bool is_refusal_by_etcd(const Status& failure);
+
 class Etcd {
  public:
   struct Entry {
