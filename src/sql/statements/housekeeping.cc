@@ -41,9 +41,9 @@ void do_nothing(Execution& /*execution*/) {}
 
 std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& planner) {
   for (const ast::VacuumStmt::Target& target : statement.targets) {
-    const bool is_stored = planner.find_system_relation(target.table) == nullptr;
-    if (is_stored && planner.find_relation(target.table).kind() != ObjectKind::table) continue;
-    if (is_stored && view_in(planner.find_relation(target.table)) != nullptr) continue;
+    if (planner.find_system_relation(target.table) != nullptr) continue;  // vacuumdb names each of them.
+    const Object& relation = planner.find_relation(target.table);
+    if (relation.kind() != ObjectKind::table || view_in(relation) != nullptr) continue;
     const Table& table = planner.use_table(target.table);
     for (const std::string_view column : target.columns) target_column(table, column);
   }
