@@ -159,6 +159,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [Where do operators' orders live?](orders.md) | In a row of the database, never in etcd |
 - [The archive and the log's limit are settings of the cluster](cluster-settings.md)
 | [How does anyone see who blocks, at little cost to payments?](seeing-sessions.md) | Sessions publish their state, and one task samples them all |
+| [How soon does a vanished client lose its locks?](silent-lock-holders.md) | Within 3 s, since whoever is in somebody's way is probed |
+| [Why did proxies make a failover longer?](proxies-and-failover.md) | They paused between their own retries |
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
 | [How does `verify` finish at 1.5 TB?](checking-leaves-on-the-stores.md) | The stores check the leaves, and send 8 bytes about each |
 - [Who is acting when stored code runs](owner-scope.md)

@@ -12,6 +12,8 @@ class LayeredSocket : public Socket {
   void shutdown() final { plain_->shutdown(); }
   void stop_reading() final { plain_->stop_reading(); }
   bool has_peer_closed() const final { return plain_->has_peer_closed(); }
+  Silence probe_peer() final { return plain_->probe_peer(); }
+  void stop_probing() final { plain_->stop_probing(); }
   Address peer() const final { return plain_->peer(); }
 
  protected:

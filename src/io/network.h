@@ -1,6 +1,6 @@
 // Stream sockets. Only tasks may call them.
 //   N1. A socket belongs to no worker: hand it to a task anywhere. One task may read while another
-//       writes, and anyone may call shutdown(), stop_reading() and has_peer_closed().
+//       writes, and anyone may call shutdown(), stop_reading() and has_peer_closed(), and probe the peer.
 //   N2. A read that timed out or was cancelled consumed nothing, and may be repeated. After a
 //       failed write an unknown part was sent, so the socket is of no further use.
 //   N3. A closed or broken connection is reported as unavailable, never as a read of zero bytes.
@@ -32,6 +32,12 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+// What probes have found out about a peer's machine. They are answered whatever its program does.
+struct Silence {
+  Duration length{};               // Since anything was heard from it.
+  bool is_despite_probes = false;  // It was asked in that time, and often enough to rule out a lost packet.
+};
+
 class Socket {
  public:
   virtual ~Socket() = default;
@@ -53,6 +59,12 @@ class Socket {
   virtual void stop_reading() = 0;
   // Whether the peer has closed its end, or is known to be dead, even if some of its bytes are still unread.
   virtual bool has_peer_closed() const = 0;
+
+  // Asks the peer's machine for a sign of life, if it has given none for `silence_before_probes`. It does not
+  // wait: a later call shows the answer. Call it 20 times a second at most, and stop_probing() in the end.
+  static constexpr Duration silence_before_probes = std::chrono::seconds(1);
+  virtual Silence probe_peer() { return {}; }
+  virtual void stop_probing() {}
 
   virtual Address peer() const = 0;
 

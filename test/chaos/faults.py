@@ -5,6 +5,7 @@ the disks lack something that they once confirmed (docs/internals/log-protocol.m
 import shutil
 import signal
 import string
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -56,6 +57,37 @@ def slowed(*nodes, megabits):
     yield
     for node in nodes:
         node.host.limit_rate(None)
+
+
+@contextmanager
+def silent_holders(rig, primary, count):
+    """Clients on a machine that then vanishes. One holds the busiest merchant's row, and the others are in its queue."""
+    host, dsn = rig.network.add_host(), rig.dsns[rig.databases.index(primary)]
+    clients = [subprocess.Popen([*host.prefix, "psql", "--no-psqlrc", "--quiet", f"{dsn} application_name=vanishing"],
+                                stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) for _ in range(count)]
+    watcher = Connection(dsn)
+
+    def wait_for_all(condition):
+        deadline = time.monotonic() + 30
+        while int(watcher.run([f"SELECT count(*) FROM pg_stat_activity WHERE application_name = 'vanishing' AND {condition}"])[0][0][0]) < count:
+            assert time.monotonic() < deadline, f"not all clients came to {condition}"
+            time.sleep(0.01)
+
+    try:
+        wait_for_all("state = 'idle'")
+        # They are held back until the machine has gone, so that no payment waits for a client that still lives.
+        watcher.run(["SELECT pg_advisory_lock(13)"])
+        for client in clients:
+            print("BEGIN \\; SELECT pg_advisory_lock_shared(13) \\; UPDATE merchant SET balance = balance WHERE id = 0;", file=client.stdin, flush=True)
+        wait_for_all("wait_event_type = 'Lock'")
+        with rig.network.parted([host.address], [primary.address]):
+            watcher.run(["SELECT pg_advisory_unlock(13)"])
+            yield
+    finally:
+        watcher.close()
+        for client in clients:
+            client.kill()
+            client.communicate()
 
 
 def cut_off(rig, *nodes, from_clients=False):

@@ -31,6 +31,11 @@ def waits(limit_s):
     return judge
 
 
+def is_felt(seen):
+    """Or the load has not met the fault, and a short wait proves nothing."""
+    return [at_least("longest wait, as proof of the fault, s", max(second.max_ms for second in seen.timeline if second.at >= 0) / 1000, 1)]
+
+
 def no_errors(seen):
     conflicts = ("40001", "40P01")
     errors = sum(bool(transaction.message) and transaction.sqlstate not in conflicts for transaction in seen.transactions)
@@ -131,6 +136,7 @@ SCENARIOS = {
     "storage-frozen": Scenario(lambda rig, _: faults.frozen(rig.storage[1]), 20, 40, [*_UNNOTICED, catches_up]),
     "storage-wiped": Scenario(lambda rig, _: _wiped(rig.storage[2]), 0, 75, [*_UNNOTICED, catches_up]),
     "storage-majority-killed": Scenario(lambda rig, _: faults.killed(*rig.storage[:2]), 12, 20, [refuses_without_a_majority]),
+    "holders-silent": Scenario(lambda rig, primary: faults.silent_holders(rig, primary, count=8), 10, 20, [waits(3), is_felt, no_errors]),
     "etcd-killed": Scenario(lambda rig, _: faults.killed(rig.etcd), 8, 12, _UNNOTICED),
     "primary-killed": Scenario(lambda _, primary: faults.killed(primary), 12, 15, [fails_over], deposes=True),
     "primary-frozen": Scenario(lambda _, primary: faults.frozen(primary), 20, 23, [fails_over], deposes=True),

@@ -24,8 +24,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Statistics, data_bytes, local_ca
 
 namespace spillway::sql {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Blocker, pid, application_name, state, state_s, blocking_s,
-                                                waiters, lock, lock_kind)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Blocker, pid, application_name, state, state_s, silent_s,
+                                                blocking_s, waiters, lock, lock_kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LockFindings, blockers, waiters, longest_wait_s,
                                                 oldest_transaction_s)
 

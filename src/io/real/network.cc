@@ -26,6 +26,12 @@ constexpr auto silence_limit = std::chrono::seconds(25);
 constexpr auto silence_check_interval = std::chrono::seconds(2);
 constexpr Duration patience_with_one_address = std::chrono::seconds(2);
 
+// TCP_RTO_MAX_MS of Linux 6.15, with its least value and its default.
+constexpr int longest_backoff_option = 44;
+constexpr int short_backoff_ms = 1000;
+constexpr int usual_backoff_ms = 120'000;
+constexpr int most_keepalive_probes = 127;
+
 Status socket_error(int code, std::string_view action, const Address& address) {
   if (code == ECANCELED) {
     return is_cancelled() ? Status(Code::cancelled, "cancelled")
@@ -38,14 +44,29 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
   setsockopt(socket.number(), level, option, &value, sizeof value);
 }
 
-void set_connection_options(const Descriptor& socket) {
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  // These add up to silence_limit. The kernel probes only while nothing that we sent is outstanding.
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+// These add up to silence_limit. The kernel probes only while nothing that we sent is outstanding.
+void set_usual_keepalive(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 3);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 5);
 }
+
+void set_connection_options(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_usual_keepalive(socket);
+}
+
+// All zeros for a socket that is not TCP's.
+tcp_info state_of(const Descriptor& socket) {
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  getsockopt(socket.number(), IPPROTO_TCP, TCP_INFO, &state, &size);
+  return state;
+}
+
+// The peer has stopped reading, and the kernel asks it now and then whether there is room again.
+bool is_window_closed(const tcp_info& state) { return state.tcpi_backoff > 0 && state.tcpi_unacked == 0; }
 
 // ThreadSanitizer cannot see through io_uring that a message is received after it was sent.
 [[maybe_unused]] char ordered_by_sockets;
@@ -108,6 +129,29 @@ class TcpSocket final : public Socket {
     return poll(&question, 1, 0) > 0 || is_peer_silent();
   }
 
+  // The kernel asks in one of three ways: by keepalives if all that we sent is acknowledged, by sending the
+  // rest again if not, and by window probes if the peer has no room for it.
+  Silence probe_peer() override {
+    const tcp_info state = state_of(socket_);
+    follow_window(state);
+    const std::chrono::milliseconds length(std::min(state.tcpi_last_ack_recv, state.tcpi_last_data_recv));
+    if ((length >= silence_before_probes || state.tcpi_unacked > 0) && !is_probing_.exchange(true)) {
+      set_option(socket_, IPPROTO_TCP, TCP_KEEPCNT, most_keepalive_probes);  // The caller decides.
+      set_option(socket_, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);  // It sends again without backing off.
+    }
+    // Each time that this is set on a connection that has been idle for so long, a keepalive goes out at once.
+    static_assert(silence_before_probes == std::chrono::seconds(1));
+    if (length >= silence_before_probes) set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+    const int enough_probes = is_window_closed(state) ? 2 : 10;
+    return {length, state.tcpi_probes >= enough_probes || state.tcpi_retransmits >= 2};
+  }
+
+  void stop_probing() override {
+    if (!is_probing_.exchange(false)) return;
+    set_usual_keepalive(socket_);
+    set_option(socket_, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0);
+  }
+
   Address peer() const override { return peer_; }
 
  private:
@@ -149,17 +193,26 @@ class TcpSocket final : public Socket {
 
   // A live peer whose buffer is full is asked only now and then, but it answers each time.
   bool is_peer_silent() const {
-    tcp_info state{};
-    socklen_t size = sizeof state;
-    if (getsockopt(socket_.number(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0) return false;
+    const tcp_info state = state_of(socket_);
+    follow_window(state);
     const bool was_asked_again = state.tcpi_retransmits > 0 || state.tcpi_probes > 1;
     return was_asked_again && std::chrono::milliseconds(state.tcpi_last_ack_recv) >= silence_limit;
+  }
+
+  // The pauses between window probes would double up to two minutes, and nothing can cut one short. So they
+  // must be short already when somebody wants to know whether the peer lives.
+  void follow_window(const tcp_info& state) const {
+    const bool is_closed = is_window_closed(state);
+    if (has_short_backoff_.exchange(is_closed) == is_closed) return;
+    set_option(socket_, IPPROTO_TCP, longest_backoff_option, is_closed ? short_backoff_ms : usual_backoff_ms);
   }
 
   Descriptor socket_;
   uint8_t small_messages_ = 0;  // In a row.
   bool probably_empty_ = false;
   std::atomic<bool> shut_down_ = false;
+  std::atomic<bool> is_probing_ = false;
+  mutable std::atomic<bool> has_short_backoff_ = false;
   std::shared_ptr<MultishotReceive> multishot_;
   const Address peer_;
 };

@@ -43,6 +43,7 @@ class SimulatedSocket final : public Socket {
         take_arrived_bytes(random.chance(chance_of_short_read)
                                ? buffer.first(1 + random.below(std::min(buffer.size(), ours_.incoming_bytes)))
                                : buffer);
+    heard_at_ = time();
     theirs_.changed.notify();
     yield();  // A real read always suspends.
     return count;
@@ -82,6 +83,11 @@ class SimulatedSocket final : public Socket {
 
   bool has_peer_closed() const override {
     return hears_peer() && ours_.hangup_arrival.value_or(no_deadline) <= time();
+  }
+
+  Silence probe_peer() override {
+    if (hears_peer() && network_.carries(ours_.address.host, theirs_.address.host)) heard_at_ = time();
+    return {time() - heard_at_, time() - heard_at_ > silence_before_probes};
   }
 
   Address peer() const override { return theirs_.address; }
@@ -136,6 +142,7 @@ class SimulatedSocket final : public Socket {
   Endpoint& ours_;
   Endpoint& theirs_;
   bool is_reading_ = true;
+  Instant heard_at_ = time();
 };
 
 class SimulatedListener final : public Listener {

@@ -98,6 +98,23 @@ TEST(Simulation, AOneWayCutHoldsBytesBackUntilItIsHealed) {
   });
 }
 
+TEST(Simulation, AProbeNeedsBothDirectionsOfALink) {
+  Simulation simulation(1);
+  simulation.run([&] {
+    Link link(simulation);
+    ASSERT_OK(sleep_for(1min));
+    EXPECT_EQ(link.near_end->probe_peer().length, 0s);
+    simulation.network().cut_one_way("test", "far");
+    ASSERT_OK(sleep_for(2s));
+    for (Socket* end : {link.near_end.get(), link.far_end.get()}) {
+      EXPECT_GE(end->probe_peer().length, 2s);
+      EXPECT_TRUE(end->probe_peer().is_despite_probes);
+    }
+    simulation.network().heal();
+    EXPECT_FALSE(link.near_end->probe_peer().is_despite_probes);
+  });
+}
+
 TEST(Simulation, ACrashBreaksConnectionsAndEndsThePrograms) {
   Simulation simulation(1);
   simulation.run([&] {

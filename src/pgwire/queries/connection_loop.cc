@@ -115,7 +115,7 @@ void ConnectionLoop::note_arrival(const Status& received) {
   const bool was_acknowledging = connection_.is_acknowledging();
   if (was_acknowledging) connection_.finish_acknowledging();
   if (session_.activity().is_terminated()) [[unlikely]] {
-    connection_.end(std::make_unique<sql::SqlError>(sql::termination_error()));
+    connection_.end(std::make_unique<sql::SqlError>(session_.activity().termination_error()));
   } else if (received.ok()) {
     work_.emplace([this] {
       preload_object(*this);

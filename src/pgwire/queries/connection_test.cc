@@ -220,6 +220,36 @@ TEST(Settings, AnIdleTransactionIsEndedButAnIdleSessionIsNot) {
   });
 }
 
+TEST(Connection, AnIdleTransactionTimesOutAsABlockerOnlyWhileItBlocks) {
+  for (const std::string& holding : {query_message("BEGIN; DELETE FROM t"), run_message("DELETE FROM t")}) {
+    with_table([&](TestServer& server, TestClient& other) {
+      TestClient holder = server.log_in("-c idle_blocker_timeout=2s");
+      holder.send(holding);
+      holder.drain();
+      EXPECT_EQ(holder.replies(10s), "silence");
+      EXPECT_EQ(other.query("DELETE FROM t"), "C(DELETE 3) Z(I)");
+      EXPECT_THAT(holder.replies(), testing::EndsWith("E(FATAL 25P03) closed"));
+    });
+  }
+}
+
+TEST(Connection, TheTimeoutForIdleBlockersSparesThoseThatWorkOrHaveNoTransaction) {
+  with_table([](TestServer& server, TestClient& other) {
+    TestClient holder = server.log_in("-c idle_blocker_timeout=2s");
+    holder.query("SELECT pg_advisory_lock(1)");
+    other.send(query_message("SELECT pg_advisory_lock(1)"));
+    EXPECT_EQ(other.replies(10s), "silence");
+    holder.send(query_message("BEGIN; SELECT pg_sleep(5)"));
+    EXPECT_THAT(holder.replies(10s), testing::EndsWith("Z(T)"));
+    for (int round = 0; round < 5; ++round) {
+      EXPECT_EQ(other.replies(1500ms), "silence");
+      EXPECT_THAT(holder.query("SELECT 1"), testing::EndsWith("Z(T)"));
+    }
+    holder.query("SET LOCAL idle_blocker_timeout = 0");
+    EXPECT_EQ(other.replies(10s), "silence");
+  });
+}
+
 TEST(Connection, AWaiterWhoseClientHasGoneLeavesTheQueueAndFreesItsOwnLocks) {
   with_table([](TestServer& server, TestClient& holder) {
     holder.query("BEGIN; DELETE FROM t WHERE id = 1");

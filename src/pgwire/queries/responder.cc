@@ -297,7 +297,7 @@ void Responder::await_copy_data(io::Duration patience) {
   session_->activity().show_wait(sql::WaitEvent::client_read);
   const Status received = transport_.receive(io::after(patience));
   session_->activity().show_wait(sql::WaitEvent::none);
-  if (session_->activity().is_terminated()) throw sql::termination_error();
+  if (session_->activity().is_terminated()) throw session_->activity().termination_error();
   if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));
 }
 

@@ -25,6 +25,8 @@ class Link final : public Transport {
 
   io::Address address() const override { return socket_->peer(); }
   bool has_gone() const override { return socket_->has_peer_closed(); }
+  io::Silence probe() override { return socket_->probe_peer(); }
+  void stop_probing() override { socket_->stop_probing(); }
   void stop_listening() override { socket_->stop_reading(); }
   void hang_up() override { socket_->shutdown(); }
 

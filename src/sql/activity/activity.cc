@@ -88,6 +88,7 @@ void Activity::show_settings() {
     return;
   }
   slow_statement_time_ = settings_.slow_statement_time();
+  idle_blocker_timeout_.store(settings_.idle_blocker_timeout(), std::memory_order_relaxed);
   std::string name = settings_.show("application_name");
   const std::lock_guard guard(latch_);
   application_name_.swap(name);
@@ -245,7 +246,22 @@ void Activity::end_if_abandoned() {
   }
 }
 
-SqlError termination_error() {
+bool Activity::end_if_idle_blocker(io::Instant blocked_after) {
+  const ActivityState state = state_.load(std::memory_order_acquire);
+  if (state == ActivityState::active || state == ActivityState::idle || is_terminated()) return false;
+  const std::chrono::milliseconds timeout = idle_blocker_timeout_.load(std::memory_order_relaxed);
+  const io::Instant idle_since = state_began_.load(std::memory_order_relaxed);
+  if (timeout.count() == 0 || idle_since > std::min(blocked_after, io::now() - timeout)) return false;
+  was_idle_blocker_ = true;
+  terminate();
+  return true;
+}
+
+SqlError Activity::termination_error() const {
+  if (was_idle_blocker_) {
+    return {sqlstate::idle_in_transaction_session_timeout,
+            "terminating connection due to idle-blocker timeout"};
+  }
   return {sqlstate::admin_shutdown, "terminating connection due to administrator command"};
 }
 

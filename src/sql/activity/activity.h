@@ -142,6 +142,12 @@ class Activity {
   bool is_terminated() const { return is_terminated_.load(); }
   // Terminates a session whose client has gone, and cuts off one that was terminated a while ago.
   void end_if_abandoned();
+  // Terminates a session that blocks others, if it has been idle in its transaction for its
+  // idle_blocker_timeout, and since before `blocked_after`. True if this call has done so.
+  bool end_if_idle_blocker(io::Instant blocked_after);
+  // What a session that was terminated tells its client.
+  SqlError termination_error() const;
+  Peer* peer() const { return peer_; }
 
  private:
   void read_clocks();
@@ -177,6 +183,8 @@ class Activity {
   Transaction& transaction_;
   Peer* const peer_;
   std::atomic<io::Instant> terminated_at_ = io::no_deadline;
+  std::atomic<std::chrono::milliseconds> idle_blocker_timeout_{};
+  std::atomic<bool> was_idle_blocker_ = false;
   std::string query_;
   std::string_view statement_;
   std::pair<const char*, int64_t> last_refused_;  // That statement's text, and its start.
@@ -187,8 +195,6 @@ class Activity {
   const io::WallTime session_start_;
 };
 
-// What a session that was terminated tells its client.
-SqlError termination_error();
 // As a value of type timestamptz.
 int64_t timestamp_of(io::WallTime time);
 // For the log: `session 7 (user "ledger", application "psql")`.

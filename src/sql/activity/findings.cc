@@ -25,6 +25,8 @@ std::string describe(const Blocker& blocker) {
                       blocker.application_name.empty() ? "" : fmt::format(" ({})", blocker.application_name),
                       blocker.state, format_duration(blocker.state_s));
   }
+  if (blocker.silent_s > 0)
+    who += fmt::format(" whose client's machine has been silent for {},", format_duration(blocker.silent_s));
   return fmt::format("{} has blocked {} session{} for {}, on {}", who, blocker.waiters,
                      blocker.waiters == 1 ? "" : "s", format_duration(blocker.blocking_s), blocker.lock);
 }

@@ -11,7 +11,8 @@ struct Blocker {
   int32_t pid = 0;  // Zero for work of the database's own.
   std::string application_name;
   std::string state;
-  double state_s = 0;  // How long it has been in that state.
+  double state_s = 0;   // How long it has been in that state.
+  double silent_s = 0;  // How long its client's machine has left probes unanswered, if it does.
   double blocking_s = 0;
   size_t waiters = 0;
   std::string lock;       // What the longest wait is for: `a row of "accounts"`.

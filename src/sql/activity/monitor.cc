@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "io/tasks/preemption.h"
 #include "spillway/database.h"
 #include "sql/catalog/catalog.h"
 
@@ -35,14 +36,32 @@ std::string kind_of(const LockTarget& target) {
 
 ActivityMonitor::ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions, Catalog& catalog)
     : sessions_(sessions), catalog_(catalog), tasks_(environment) {
-  tasks_.spawn([this] {
-    while (io::sleep_for(interval).ok()) look();
-  });
+  tasks_.spawn([this] { run(); });
+}
+
+void ActivityMonitor::run() {
+  io::Instant next_look = io::after(interval);
+  while (io::sleep_until(std::min(next_look, prober_.next_round())).ok()) {
+    if (io::now() >= next_look) {
+      look();
+      next_look = io::after(interval);
+    }
+    prober_.probe();
+  }
 }
 
 void ActivityMonitor::look() {
   LockFindings findings;
-  follow_episodes(sweep(findings));
+  const io::Instant look_before = std::exchange(last_look_, io::now());
+  std::vector<int32_t> lingering;
+  WaitGraph graph = sweep(findings, lingering);
+  prober_.note_in_the_way(graph.rivals());  // Those who have given up are in no queue.
+  add_abandoned_waits(graph);
+  const std::vector<int32_t> blockers = graph.blockers();
+  prober_.note_in_the_way(blockers);
+  if (!blockers.empty()) prober_.watch(lingering);
+  end_idle_blockers(blockers, look_before);
+  follow_episodes(graph);
   std::vector<Episode*> lasting;
   for (auto& [id, episode] : episodes_) {
     if (episode.last_seen - episode.began >= long_wait) lasting.push_back(&episode);
@@ -57,7 +76,8 @@ void ActivityMonitor::look() {
   findings_ = std::move(findings);
 }
 
-WaitGraph ActivityMonitor::sweep(LockFindings& findings) {
+// `lingering` gets the sessions whose transactions have been open for an interval.
+WaitGraph ActivityMonitor::sweep(LockFindings& findings, std::vector<int32_t>& lingering) {
   struct Answer {
     size_t askers = 0;
     std::vector<int32_t> blockers;
@@ -68,6 +88,7 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings) {
   const auto look_at = [&](Activity& session) {
     const double transaction_s = io::to_seconds(now - session.transaction_began().value_or(now));
     findings.oldest_transaction_s = std::max(findings.oldest_transaction_s, transaction_s);
+    if (transaction_s >= io::to_seconds(interval)) lingering.push_back(session.backend_id());
     const io::Duration active_for = session.active_for(now);
     if (active_for >= interval || session.is_terminated()) session.end_if_abandoned();
     if (active_for < shortest_wait) return;
@@ -84,8 +105,27 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings) {
     graph.add({session.backend_id(), *locks.awaited, locks.waited}, answer.blockers);
   };
   sessions_.for_each(look_at).ignore();  // Nothing interrupts this task.
-  add_abandoned_waits(graph);
   return graph;
+}
+
+// A wait that was given up may have been for the session's transaction before this one. It ended after the
+// last look, so whoever has been idle since then is still in the same.
+void ActivityMonitor::end_idle_blockers(std::span<const int32_t> blockers, io::Instant blocked_after) {
+  for (const int32_t id : blockers) {
+    io::preemption_point().ignore();
+    std::optional<ActivityReport> ended;
+    sessions_.visit(id, [&](Activity& session) {
+      if (session.end_if_idle_blocker(blocked_after)) ended = session.report();
+    });
+    if (!ended) continue;
+    idle_blockers_.add();
+    log_.write([&] {
+      return fmt::format(
+          "lock wait: ended {}, which blocked others and had been idle for {:.1f} s "
+          "(idle_blocker_timeout)",
+          describe_session(*ended), io::to_seconds(ended->time_in_state));
+    });
+  }
 }
 
 // AM1. A payment that waits for 20 ms, gives up and pauses for half a second is hardly ever seen waiting.
@@ -147,6 +187,7 @@ Blocker ActivityMonitor::describe_episode(Episode& episode) {
   const io::Duration lasted = episode.last_seen - episode.began;
   const std::optional<ActivityReport> holder = sessions_.report_of(root.backend_id);
   Blocker blocker{.pid = root.backend_id,
+                  .silent_s = io::to_seconds(prober_.silence_of(root.backend_id)),
                   .blocking_s = io::to_seconds(lasted),
                   .waiters = root.waiters,
                   .lock = name_of(root.longest.target),
@@ -186,6 +227,12 @@ void ActivityMonitor::report(MetricsVisitor& visitor) const {
   visitor.gauge("longest_lock_wait_seconds", "How long the longest of them has waited", found.longest_wait_s);
   visitor.gauge("oldest_transaction_seconds", "The age of the oldest open transaction",
                 found.oldest_transaction_s);
+  visitor.counter(
+      "silent_blockers_total",
+      "Sessions that were ended because they blocked others while their client's machine was silent",
+      prober_.sessions_ended());
+  visitor.counter("idle_blockers_total", "Sessions that idle_blocker_timeout has ended",
+                  idle_blockers_.value());
   if (found.blockers.empty()) found.blockers.emplace_back();  // So that the metric always exists.
   for (const Blocker& blocker : found.blockers) {
     visitor.gauge("blocker_seconds", "How long a session has kept others waiting", blocker.blocking_s,

@@ -1,5 +1,5 @@
 // ActivityMonitor looks at all sessions a few times a second, so that they need not look after themselves. It
-// finds who blocks whom and logs that, and ends the statements of clients that have gone. Any thread may call
+// finds who blocks whom and logs that, and ends the statements of clients that have gone, and blockers that are silent or idle for too long. Any thread may call
 // it.
 //   AM1. A transaction is reported once it has kept others waiting for a second, and until that ends. The
 //        waiters need not be the same all along: payments that give up after 100 ms and try again are stopped
@@ -16,6 +16,7 @@
 #include "base/metrics.h"
 #include "io/environment.h"
 #include "io/tasks/task.h"
+#include "sql/activity/client_prober.h"
 #include "sql/activity/findings.h"
 #include "sql/activity/registry.h"
 #include "sql/activity/wait_graph.h"
@@ -44,8 +45,10 @@ class ActivityMonitor {
     io::Duration log_after = long_wait;
   };
 
+  void run();
   void look();
-  WaitGraph sweep(LockFindings& findings);
+  WaitGraph sweep(LockFindings& findings, std::vector<int32_t>& lingering);
+  void end_idle_blockers(std::span<const int32_t> blockers, io::Instant blocked_after);
   void add_abandoned_waits(WaitGraph& graph);
   void follow_episodes(const WaitGraph& graph);
   std::optional<io::Instant> transaction_start_of(int32_t backend_id);
@@ -56,6 +59,9 @@ class ActivityMonitor {
   Catalog& catalog_;
   std::map<int32_t, Episode> episodes_;
   SlowLog log_;  // Its own, so that slow statements cannot crowd out their cause.
+  ClientProber prober_{sessions_, log_};
+  io::Instant last_look_;
+  Counter idle_blockers_;
   mutable std::mutex mutex_;
   LockFindings findings_;
   io::TaskGroup tasks_;

@@ -13,6 +13,9 @@ class Peer {
   virtual io::Address address() const = 0;
   // Whether the client has closed its end, or is known to be dead, even if some of its bytes are still unread.
   virtual bool has_gone() const = 0;
+  // As io::Socket::probe_peer() and stop_probing().
+  virtual io::Silence probe() = 0;
+  virtual void stop_probing() = 0;
   // Ends a wait for the client's next message, and keeps later ones from waiting. Replies go on.
   virtual void stop_listening() = 0;
   // The same for replies too. What has been sent is still delivered.

@@ -13,6 +13,26 @@ void WaitGraph::add(const Waiter& waiter, std::span<const int32_t> blockers) {
   for (const int32_t blocker : blockers) blocked_by_[blocker].push_back(waiter.backend_id);
 }
 
+std::vector<int32_t> WaitGraph::blockers() const {
+  std::vector<int32_t> ids;
+  ids.reserve(blocked_by_.size());
+  for (const auto& [blocker, blocked] : blocked_by_) ids.push_back(blocker);
+  return ids;
+}
+
+std::vector<int32_t> WaitGraph::rivals() const {
+  std::vector<int32_t> ids;
+  HashSet<int32_t> listed;
+  for (const auto& [blocker, blocked] : blocked_by_) {
+    if (blocked.size() == 1) continue;
+    for (const int32_t id : blocked) {
+      io::preemption_point().ignore();
+      if (listed.insert(id).second) ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 std::vector<WaitGraph::Root> WaitGraph::roots(absl::FunctionRef<bool(int32_t, int32_t)> order) const {
   std::vector<Root> roots;
   for (const auto& [blocker, blocked] : blocked_by_) {

@@ -33,6 +33,11 @@ class WaitGraph {
     return waiters_.contains(backend_id) || blocked_by_.contains(backend_id);
   }
 
+  // All that somebody waits for, whether they wait themselves or not.
+  std::vector<int32_t> blockers() const;
+  // The waiters that share a blocker with another. Any of them may be the next to hold up the rest.
+  std::vector<int32_t> rivals() const;
+
   // The root with the most waiters comes first. A waiter with several roots counts for the first in `order`
   // alone, so the work is linear even if thousands wait for hundreds.
   std::vector<Root> roots(absl::FunctionRef<bool(int32_t, int32_t)> order) const;

@@ -204,7 +204,7 @@ void SessionState::begin_statement(std::string_view text, Message message) {
   }
   rights.follow();
   if (activity.is_terminated()) [[unlikely]] {
-    throw termination_error();
+    throw activity.termination_error();
   }
   if (activity.has_cancel_request() && !(begins_transaction && message == Message::next &&
                                          controls_transaction_or_session(text))) [[unlikely]] {

@@ -95,7 +95,7 @@ Failure Session::guarded(Action action) {
     failure = std::make_unique<SqlError>(out_of_memory_error());
   }
   if (failure->state == sqlstate::query_canceled && state_->activity.is_terminated())
-    *failure = termination_error();
+    *failure = state_->activity.termination_error();
   state_->audit_refusal(*failure);
   fail();
   end_request();
@@ -419,7 +419,7 @@ Failure Session::confirm(Dependency of_replies) {
     confirmed = error(Code::outcome_unknown, "a NOTIFY, LISTEN or UNLISTEN may have taken effect: {}",
                       confirmed.message());
   if (confirmed.is(Code::cancelled) && state_->activity.is_terminated()) {
-    return std::make_unique<SqlError>(termination_error());
+    return std::make_unique<SqlError>(state_->activity.termination_error());
   }
   if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
   note_answer();

@@ -226,7 +226,7 @@ constexpr Parameter amount(std::string_view name, std::string_view usual, double
 }
 
 // Those that tune PostgreSQL's planner, vacuum or memory change no answer, so they are accepted and have no
-// effect. They have PostgreSQL's ranges and units.
+// effect. They have PostgreSQL's ranges and units. So are those that say how soon it looks for deadlocks and dead clients, which Spillway does at its own pace.
 constexpr Parameter parameters[] = {
     {.name = "application_name", .default_value = "", .canonical = label, .reported = true},
     {.name = "array_nulls", .default_value = "on", .canonical = fixed_boolean},
@@ -243,6 +243,7 @@ constexpr Parameter parameters[] = {
     {.name = "data_checksums", .default_value = "on"},
     {.name = "data_directory_mode", .default_value = "0700"},
     {.name = "DateStyle", .default_value = "ISO, MDY", .canonical = date_style, .reported = true},
+    {.name = "deadlock_timeout", .default_value = "1s", .canonical = duration, .least = 1},
     count("default_statistics_target", "100", 1, 10000),
     {.name = "default_table_access_method", .default_value = "heap", .canonical = fixed_word},
     {.name = "default_tablespace", .default_value = "", .canonical = fixed_word},
@@ -288,6 +289,11 @@ constexpr Parameter parameters[] = {
     count("geqo_threshold", "12", 2),
     amount("gin_pending_list_limit", "4MB", 64),
     factor("hash_mem_multiplier", "2", 1, 1000),
+    // It gains that a client which hangs, or has vanished behind a proxy, stops others for this long at most.
+    // It is off because a client that lives keeps its locks in PostgreSQL, and a person at psql or a migration
+    // may rely on that. Turn it on for roles whose transactions never pause, such as the payments'
+    // (docs/guide/on-call.md, journal/silent-lock-holders.md).
+    {.name = "idle_blocker_timeout", .default_value = "0", .canonical = duration},
     // The four timeouts gain that a forgotten or runaway session gives up its locks, snapshot and memory;
     // that was not measured. They are off, as in PostgreSQL, since only the application knows how long is too
     // long. Turn them on for everybody or for a user once you know (docs/guide/on-call.md,
@@ -362,6 +368,9 @@ constexpr Parameter parameters[] = {
     {.name = "statement_timeout", .default_value = "0", .canonical = duration},
     {.name = "synchronize_seqscans", .default_value = "on", .canonical = boolean},
     {.name = "synchronous_commit", .default_value = "on", .canonical = durability},
+    count("tcp_keepalives_count", "0", 0),
+    count("tcp_keepalives_idle", "0", 0),
+    count("tcp_keepalives_interval", "0", 0),
     amount("temp_buffers", "8MB", 800, 8),
     {.name = "temp_tablespaces", .default_value = "", .canonical = fixed_word},
     {.name = "TimeZone", .default_value = "UTC", .canonical = time_zone, .reported = true},
@@ -371,6 +380,7 @@ constexpr Parameter parameters[] = {
     {.name = "transaction_read_only", .default_value = "off", .canonical = boolean},
     {.name = "transaction_timeout", .default_value = "0", .canonical = fixed_word},
     {.name = "transform_null_equals", .default_value = "off", .canonical = fixed_boolean},
+    {.name = "vacuum_cost_delay", .default_value = "0", .canonical = duration},
     count("vacuum_cost_limit", "200", 1, 10000),
     count("vacuum_cost_page_dirty", "20", 0, 10000),
     count("vacuum_cost_page_hit", "1", 0, 10000),

@@ -228,6 +228,7 @@ void Settings::refresh() {
   const auto value = [&](std::string_view name) { return value_of(parameter_named(name)); };
   limits_.timeout = duration_setting(value("statement_timeout"));
   limits_.lock_timeout = duration_setting(value("lock_timeout"));
+  idle_blocker_timeout_ = duration_setting(value("idle_blocker_timeout"));
   idle_in_transaction_timeout_ = duration_setting(value("idle_in_transaction_session_timeout"));
   idle_session_timeout_ = duration_setting(value("idle_session_timeout"));
   work_memory_bytes_ = memory_setting(value("work_mem"));

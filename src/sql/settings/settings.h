@@ -64,6 +64,7 @@ class Settings {
   void allow_replication_commands() { takes_replication_commands_ = true; }
   bool takes_replication_commands() const { return takes_replication_commands_; }
   const StatementLimits& limits() const { return limits_; }
+  std::chrono::milliseconds idle_blocker_timeout() const { return idle_blocker_timeout_; }
   std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
   std::chrono::milliseconds idle_session_timeout() const { return idle_session_timeout_; }
   size_t work_memory_bytes() const { return work_memory_bytes_; }
@@ -148,6 +149,7 @@ class Settings {
   uint64_t role_version_ = 0;
 
   StatementLimits limits_;
+  std::chrono::milliseconds idle_blocker_timeout_{0};
   std::chrono::milliseconds idle_in_transaction_timeout_{0};
   std::chrono::milliseconds idle_session_timeout_{0};
   size_t work_memory_bytes_ = 0;
