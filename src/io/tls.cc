@@ -15,6 +15,7 @@
 #include "base/memory_account.h"
 #include "base/units.h"
 #include "io/byte_queue.h"
+#include "io/tls_groups.h"
 #include "io/tls_records.h"
 
 namespace spillway::io {
@@ -348,6 +349,7 @@ Result<std::shared_ptr<SSL_CTX>> read_context(const TlsFiles& files) {
   // Neither nodes nor database clients resume sessions.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
+  prefer_cheap_key_exchange(context);
 
   const auto unusable = [](std::string_view what, const std::string& file) {
     return openssl_error(Code::invalid_argument, fmt::format("cannot use the {} '{}'", what, file));
