@@ -27,6 +27,11 @@ struct Settings {
   int run_s = 30;
   int timeout_ms = 2000;
   int patience_s = 60;
+  int give_up_ms = 0;
+  bool storms = false;
+  double burst = 1;
+  int burst_from_s = 0;
+  int burst_to_s = 0;
 
   io::Duration timeout() const { return std::chrono::milliseconds(timeout_ms); }
   io::Duration patience() const { return seconds(patience_s); }
@@ -45,7 +50,12 @@ class Pools {
                                .depth = settings.depth,
                                .logins_at_once = share_of(settings.logins_at_once),
                                .rate = settings.rate / static_cast<double>(pools_.size()),
-                               .timeout = settings.timeout()};
+                               .timeout = settings.timeout(),
+                               .give_up_after = std::chrono::milliseconds(settings.give_up_ms),
+                               .storms = settings.storms,
+                               .burst = settings.burst,
+                               .burst_from = seconds(settings.burst_from_s),
+                               .burst_to = seconds(settings.burst_to_s)};
       io::run_task(environment, thread, [&] {
         pools_[thread] = std::make_unique<Pool>(environment, connector, mix, share, environment.random());
       });
@@ -86,6 +96,7 @@ class Pools {
       all.acknowledged.add(outcome.acknowledged);
       all.unsent += outcome.unsent;
       all.unresolved += outcome.unresolved;
+      all.given_up_in_doubt += outcome.given_up_in_doubt;
     });
     return all;
   }
@@ -174,7 +185,8 @@ Result<Json> measure(io::Environment& environment, const Settings& settings) {
   RETURN_IF_ERROR(dsn.status().with_context("--dsn"));
   Connector connector(environment.network(), *std::move(dsn));
   const Mix mix(settings.scale, settings.mix == "regulars" ? 80 : 0, io::Random(environment.random()));
-  Auditor auditor(environment, connector, settings.timeout(), settings.patience());
+  Auditor auditor(environment, connector, std::max(settings.timeout(), shortest_login_timeout),
+                  settings.patience());
   RETURN_IF_ERROR(auditor.check_size(mix));
   ASSIGN_OR_RETURN(PaymentTotals expected, auditor.read_totals());
 
@@ -184,7 +196,8 @@ Result<Json> measure(io::Environment& environment, const Settings& settings) {
 
   Json summary = summarize(record, settings);
   expected.add(record.outcome.acknowledged);
-  const auto complaints = auditor.audit(mix, expected, record.outcome.unresolved);
+  const auto complaints =
+      auditor.audit(mix, expected, record.outcome.unresolved + record.outcome.given_up_in_doubt);
   if (!complaints.ok()) {
     summary["error"] = complaints.status().with_context("the audit").message();
     return summary;
@@ -216,7 +229,13 @@ void add_flags(CLI::App& app, Settings& settings) {
   add_count("--logins-at-once", settings.logins_at_once, 1, 50'000,
             "Raise it to --clients for a storm of logins");
   add_count("--timeout-ms", settings.timeout_ms, 1, 1 << 20,
-            "A connection that is silent for so long is given up");
+            "A connection that is silent for so long is given up; a login gets 2 s at least");
+  add_count("--give-up-ms", settings.give_up_ms, 0, 1 << 20,
+            "What is this late is not sent, or not again; 0 is never");
+  app.add_flag("--storms", settings.storms, "Lifts --logins-at-once when the load begins");
+  app.add_option("--burst", settings.burst, "Multiplies the rate for a while")->check(CLI::Range(1.0, 1e3));
+  add_count("--burst-from", settings.burst_from_s, 0, 1 << 20, "Seconds after the start of the warm-up");
+  add_count("--burst-to", settings.burst_to_s, 0, 1 << 20, "Seconds after the start of the warm-up");
   add_count("--patience", settings.patience_s, 1, 1 << 20,
             "Seconds to wait for the database, before the run and after it");
 }

@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "io/tasks/priority.h"
+
 namespace spillway::bench {
 namespace {
 
@@ -42,8 +44,9 @@ Status Pool::fill(io::Deadline deadline) {
 }
 
 void Pool::start(io::Instant start, io::Instant end) {
-  next_due_ = start;
+  start_ = next_due_ = start;
   end_ = end;
+  if (settings_.storms) logins_.release(settings_.connections);
   tally_ = {};
   has_started_.set();
 }
@@ -75,17 +78,28 @@ void Pool::serve() {
 
 io::Instant Pool::take_next_due() {
   if (settings_.rate == 0) return io::now();
-  const std::chrono::duration<double> gap(std::exponential_distribution(settings_.rate)(random_));
+  const bool is_burst = next_due_ >= start_ + settings_.burst_from && next_due_ < start_ + settings_.burst_to;
+  const double rate = settings_.rate * (is_burst ? settings_.burst : 1);
+  const std::chrono::duration<double> gap(std::exponential_distribution(rate)(random_));
   return std::exchange(next_due_, next_due_ + std::chrono::round<io::Duration>(gap));
 }
 
+bool Pool::is_too_late(io::Instant due) const {
+  return settings_.give_up_after != io::Duration() && io::now() - due > settings_.give_up_after;
+}
+
 std::optional<Pool::Job> Pool::take_job(const Client& client) {
+  for (; !retries_.empty() && is_too_late(retries_.front().due); retries_.pop_front()) {
+    ++tally_.errors["given up"];
+    if (retries_.front().is_in_doubt) ++outcome_.given_up_in_doubt;
+  }
   if (!retries_.empty()) {
     const Job job = retries_.front();
     retries_.pop_front();
     return job;
   }
-  const io::Instant due = take_next_due();
+  io::Instant due = take_next_due();
+  for (; due < end_ && is_too_late(due); due = take_next_due()) ++tally_.errors["given up"];
   if (due >= end_) return std::nullopt;
   return Job{.transaction = mix_.draw(client.last_payment, random_), .due = due};
 }
@@ -210,9 +224,12 @@ Status Pool::ensure_connected(Client& client) {
 }
 
 Status Pool::try_to_connect(Client& client) {
-  ASSIGN_OR_RETURN(Connector::Link link, connector_.connect(settings_.timeout, client.failed_host));
+  // A handshake can take a millisecond. Real clients have a processor each, so it must not delay the others' replies.
+  const io::BackgroundScope gives_way;
+  const io::Duration timeout = std::max(settings_.timeout, shortest_login_timeout);
+  ASSIGN_OR_RETURN(Connector::Link link, connector_.connect(timeout, client.failed_host));
   Mix::add_preparations(link.connection);
-  RETURN_IF_ERROR(link.connection.exchange(io::after(settings_.timeout)));
+  RETURN_IF_ERROR(link.connection.exchange(io::after(timeout)));
   RETURN_IF_ERROR(link.connection.reply().failure());
   client.link = std::make_unique<Connector::Link>(std::move(link));
   ++connected_;

@@ -2,7 +2,8 @@
 // call it.
 //   LG1. Transactions fall due at random times, whatever the server does. Each waits for a free connection,
 //        and its latency counts from when it was due. So an outage shows in the latencies, not as a gap.
-//   LG2. A transaction that fails is sent again until it succeeds, on whichever connection is free first.
+//   LG2. A transaction that fails is sent again until it succeeds, on whichever connection is free first, unless it
+//        has become later than `give_up_after`.
 //   LG3. A payment may turn out to be posted already only if an earlier attempt ended with an unknown
 //        outcome.
 //   LG4. A connection is free while it has fewer than `depth` transactions in flight. It reads all replies that
@@ -19,20 +20,29 @@
 
 namespace spillway::bench {
 
+inline constexpr io::Duration shortest_login_timeout = std::chrono::seconds(2);  // As in libpq.
+
 struct PoolSettings {
   size_t connections = 0;
   size_t depth = 1;
   size_t logins_at_once = 0;
   double rate = 0;  // Transactions a second. Zero: each is due as soon as a connection is free.
   io::Duration timeout{};
+  io::Duration give_up_after{};  // What is this late is not sent, or not sent again. Zero is never.
+  bool storms = false;           // Once the load has begun, all clients may log in at once.
+  // The rate is multiplied by this between two times, which count from the start.
+  double burst = 1;
+  io::Duration burst_from{};
+  io::Duration burst_to{};
 };
 
 class Pool {
  public:
   struct Outcome {
     PaymentTotals acknowledged;
-    int64_t unsent = 0;      // Transactions that were due before the end, and never got a connection.
-    int64_t unresolved = 0;  // Transactions that had not succeeded when the pool gave up.
+    int64_t unsent = 0;             // Transactions that were due before the end, and never got a connection.
+    int64_t unresolved = 0;         // Transactions that had not succeeded when the pool gave up.
+    int64_t given_up_in_doubt = 0;  // Payments that came too late to be sent again, and may have been posted.
   };
 
   Pool(io::WorkerSet& workers, Connector& connector, const Mix& mix, const PoolSettings& settings,
@@ -65,6 +75,7 @@ class Pool {
 
   void serve();
   io::Instant take_next_due();
+  bool is_too_late(io::Instant due) const;
   // None after the end.
   std::optional<Job> take_job(const Client& client);
   // Adds the requests that are due. With nothing in flight it waits for one, and is false after the end.
@@ -88,6 +99,7 @@ class Pool {
   io::Semaphore logins_;
   io::Event has_started_;
   std::deque<Job> retries_;
+  io::Instant start_;
   io::Instant next_due_;
   io::Instant end_;
   size_t connected_ = 0;
