@@ -116,6 +116,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What may a statement do with a row that it waited for?](rows-after-a-wait.md) | It gets 40001 if another row has the key, or a subquery would go against PostgreSQL |
 | [What about 5,000 busy clients?](bounding-new-transactions.md) | Only 128 new transactions begin at a time on each worker |
 | [And 10,000, or an overload?](crowds.md) | They borrow stacks, log in in turn, and wait before they begin |
+| [And if the clients time out and call again?](logins-and-overload.md) | Few logins run at a time, the newest first, and an overloaded worker takes few |
 | [How is the primary's memory bounded?](memory-budget.md) | By one budget with three ceilings |
 | [How is one user kept from taking all memory?](counting-in-the-heap.md) | The heap charges each connection, and a share is a fraction of what others leave |
 | [Why were TLS, and payments that change a row's length, slow?](rows-that-change-length.md) | They no longer are. A buffer took the stack past 32 KiB, as did one of TLS, and giving that back is a system call |

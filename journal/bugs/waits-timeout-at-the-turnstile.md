@@ -15,7 +15,7 @@ The time in line counts towards the first statement's timeout. Those who have wa
 ## What is left
 
 Without a timeout, the wait is as long as the line. A bound of 100 ms was [built and measured](../crowds.md#overload): it only moves the wait to where transactions hold locks,
-and the rate fell from 28,000 to 9,500 a second. Refusing instead would fail clients that never asked for a limit. `Turnstile.TheWaitUnderOverloadHasABound` is expected to fail.
+and the rate fell from 28,000 to 9,500 a second. Refusing instead would fail clients that never asked for a limit. [A later change](../logins-and-overload.md) refuses after 5 s.
 There is no third way. At 28,000 a second, a line that is 100 ms long holds 2,800 clients. Of 10,000, the others must then be running or refused.
 
 ## Tests

@@ -114,7 +114,8 @@ struct Reception::Login {
   sql::User user;
 };
 
-void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine) {
+void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
+                        absl::FunctionRef<void()> note_identified) {
   std::optional<Link> link;
   std::optional<Login> login;
   {
@@ -126,6 +127,7 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
     link.emplace(workers_, std::move(socket), large_message_budget_, options_);
     const sql::Failure refusal = identify(*link, engine, login);
     pacer_.note_end(login && !refusal);
+    note_identified();
     if (refusal) return turn_away(*link, *refusal, login ? login->user.name : "");
   }
   if (!login) return;
@@ -133,6 +135,11 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine)
   const ChargedTo connection(account.get());
   const std::string name = login->user.name;
   if (const sql::Failure refusal = admit(*link, *engine, *account, login)) turn_away(*link, *refusal, name);
+}
+
+void Reception::see_off(io::Socket& socket) {
+  if (const std::optional<CancelKey> key = read_cancel_request(socket, io::after(std::chrono::seconds(1))))
+    sessions_.cancel(*key);
 }
 
 void Reception::acknowledge_commits(sql::Engine& engine) {
@@ -147,7 +154,7 @@ void Reception::make_room_among_strangers() {
 sql::Failure Reception::identify(Link& link, sql::Engine* engine, std::optional<Login>& login) {
   const io::Deadline deadline = io::after(options_.login_timeout);
   const io::Lobby::Stay stay(lobby_, link.socket());
-  // Anyone can ask for handshakes, and those of TLS take as long as thirty payments.
+  // Anyone can ask for handshakes, and those of TLS take as long as ten payments.
   const io::BackgroundScope background;
   auto greeting = read_startup(link, tls(), deadline);
   if (!greeting.ok()) return link_failure(greeting.status());
@@ -261,12 +268,28 @@ void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusa
   }
 }
 
+uint64_t Reception::refused_transactions() const {
+  uint64_t count = 0;
+  for (const Turnstile& turnstile : turnstiles_) count += turnstile.refused.value();
+  return count;
+}
+
+uint64_t Reception::abandoned_transactions() const {
+  uint64_t count = 0;
+  for (const Turnstile& turnstile : turnstiles_) count += turnstile.abandoned.value();
+  return count;
+}
+
 void Reception::report(MetricsVisitor& visitor) const {
   visitor.gauge("client_connections", "Clients that are logged in.", static_cast<double>(sessions_.size()));
   visitor.counter("client_logins_total", "Clients that were let in.", logins_.value());
   constexpr std::string_view help = "Clients that were turned away.";
   visitor.counter("client_refusals_total", help, wrong_passwords_.value(), {{"reason", "password"}});
   visitor.counter("client_refusals_total", help, other_refusals_.value(), {{"reason", "other"}});
+  visitor.counter("queue_timeouts_total", "Transactions that were refused because they got no turn in time.",
+                  refused_transactions());
+  visitor.counter("queue_hangups_total", "Transactions whose clients hung up while they waited for a turn.",
+                  abandoned_transactions());
   uint64_t shortages = 0;
   for (const io::StackPool& pool : stacks_) shortages += pool.shortages();
   visitor.counter("stack_pool_shortages_total",

@@ -31,14 +31,21 @@ class Reception {
  public:
   Reception(ServerOptions options, std::optional<io::TlsContext> tls, io::WorkerSet& workers);
 
-  // For the task that accepts, before it has receive() called for a socket. False if there is no room for
-  // that.
+  // Call it before receive() is called for a socket. False if there is no room for that.
   bool wait_for_place(absl::FunctionRef<bool()> lacks_sockets);
   // Returns when the client is gone. With a null engine, as on a standby, it is turned away.
-  void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine);
+  // It calls `note_identified` once the client is known or refused.
+  void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
+               absl::FunctionRef<void()> note_identified);
+  // For a caller that has hung up before its login began.
+  void see_off(io::Socket& socket);
   // A task of each worker runs this for as long as that engine has clients, and is cancelled with them.
   void acknowledge_commits(sql::Engine& engine);
 
+  // Whether transactions queue for the worker of the task that asks.
+  bool is_worker_overloaded() const { return turnstiles_[io::worker_index()].is_overloaded(); }
+  uint64_t refused_transactions() const;
+  uint64_t abandoned_transactions() const;
   void report(MetricsVisitor& visitor) const;
 
  private:

@@ -7,7 +7,8 @@
 #include <deque>
 #include <numeric>
 
-#include "io/tasks/signal.h"
+#include "io/tasks/long_work_count.h"
+#include "pgwire/login/login_queue.h"
 #include "pgwire/reception.h"
 
 namespace spillway::pgwire {
@@ -31,10 +32,14 @@ size_t most_clients(const io::Environment& environment) {
 
 constexpr auto patience_for_an_engine = std::chrono::seconds(1);
 
-struct Caller {
-  std::unique_ptr<io::Socket> socket;
-  io::Instant accepted_at;
-};
+// Each gets one caller in a turn of its worker, and a busy worker's turns take a millisecond. The kernel's own queue is
+// too short for a storm, and what it drops comes again only after a second.
+constexpr size_t accepting_tasks = 8;
+constexpr auto time_between_looks_for_room = std::chrono::milliseconds(2);
+
+// A few clients hang up at any time, and a health check always does.
+constexpr uint64_t worrying_hangups_a_second = 10;
+constexpr auto memory_of_overload = std::chrono::seconds(3);
 
 // The time for which this node leads.
 struct Term {
@@ -52,62 +57,115 @@ struct Server::Parts {
         listener(std::move(listener)),
         reception(options, std::move(tls), environment),
         sockets_of_worker(environment.worker_count()),
-        tasks(environment) {}
+        tasks(environment) {
+    while (queues.size() < environment.worker_count())
+      queues.emplace_back([this](std::unique_ptr<io::Socket> socket) { see_off(std::move(socket)); });
+  }
 
   void accept_clients() {
-    const auto has_room = [this] { return waiting.empty() || open_sockets() + waiting.size() < max_sockets; };
-    // Unbounded: the pacer keeps the line moving (LP2).
-    while (line_has_changed.wait_until(io::no_deadline, has_room).ok() && !io::is_cancelled()) {
+    while (!io::is_cancelled()) {
+      if (queued > 0 && all_sockets() >= max_sockets) {  // The pacer keeps the queues moving (LP2).
+        io::sleep_for(time_between_looks_for_room).ignore();
+        continue;
+      }
       // Unbounded: it waits for callers, until it is cancelled.
       Result<std::unique_ptr<io::Socket>> socket = listener->accept(io::no_deadline);
       if (socket.ok()) {
-        waiting.push_back({*std::move(socket), io::now()});
-        line_has_changed.notify();
-      } else if (io::sleep_for(accept_retry_delay).ok()) {
+        enqueue(*std::move(socket));
+      } else if (io::sleep_for(accept_retry_delay).ok() && accept_warnings.allows()) {
         spdlog::warn("cannot accept a client: {}", socket.status());
       }
     }
   }
 
+  // For the worker with the fewest: taking turns would go wrong once some clients leave.
+  void enqueue(std::unique_ptr<io::Socket> socket) {
+    const size_t worker =
+        std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
+    ++queued;
+    ++sockets_of_worker[worker];
+    queues[worker].add(std::move(socket));
+  }
+
+  // A task of each worker runs this.
   void let_clients_in() {
-    // Unbounded: it waits for callers, until it is cancelled.
-    while (line_has_changed.wait_until(io::no_deadline, [this] { return !waiting.empty(); }).ok() &&
-           !io::is_cancelled()) {
-      await_engine(waiting.front().accepted_at + patience_for_an_engine);
-      const bool has_place = reception.wait_for_place([this] { return open_sockets() >= max_sockets; });
-      if (has_place) hand_over(std::move(waiting.front().socket));
-      waiting.pop_front();
-      line_has_changed.notify();
+    LoginQueue& queue = queues[io::worker_index()];
+    while (queue.await_turn([this] { return load_of_this_worker(); }).ok()) {
+      const bool is_engine_late = !await_engine(queue.oldest_arrival() + patience_for_an_engine);
+      const bool has_place =
+          reception.wait_for_place([this] { return all_sockets() >= max_sockets + queued; });
+      // The others have some of their patience for an engine left.
+      LoginQueue::Admission caller = is_engine_late ? queue.take_oldest() : queue.take_next();
+      if (has_place) {
+        begin_login(std::move(caller));
+      } else {
+        queue.end_turn(caller.turn);
+        --sockets_of_worker[io::worker_index()];
+      }
+      --queued;
     }
   }
 
-  void await_engine(io::Deadline deadline) {
+  LoginQueue::WorkerLoad load_of_this_worker() {
+    const std::scoped_lock lock(term_mutex);
+    const io::LongWorkCount ready = io::count_ready_long_work(term ? term->clients : tasks);
+    return {.ready_logins = ready.of_group,
+            .other_long_work = ready.others,
+            .is_overloaded = reception.is_worker_overloaded()};
+  }
+
+  // False if one is still expected.
+  bool await_engine(io::Deadline deadline) {
     const auto has_engine = [this] {
       const std::scoped_lock lock(term_mutex);
       return term != nullptr;
     };
-    while (expects_engine && !has_engine() && io::now() < deadline) {
-      if (!io::sleep_for(std::chrono::milliseconds(10)).ok()) return;
+    while (expects_engine && !has_engine()) {
+      if (io::now() >= deadline || !io::sleep_for(std::chrono::milliseconds(10)).ok()) return false;
     }
+    return true;
   }
 
-  size_t open_sockets() const {
+  size_t all_sockets() const {
     return std::accumulate(sockets_of_worker.begin(), sockets_of_worker.end(), size_t{0});
   }
 
-  // To the worker with the fewest: taking turns would go wrong once some clients leave.
-  void hand_over(std::unique_ptr<io::Socket> socket) {
-    const size_t worker =
-        std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
-    ++sockets_of_worker[worker];
-
+  void begin_login(LoginQueue::Admission caller) {
     const std::scoped_lock lock(term_mutex);
-    auto serve = [this, worker, socket = std::move(socket),
-                  engine = term ? &term->engine : nullptr]() mutable {
-      reception.receive(std::move(socket), engine);
-      --sockets_of_worker[worker];
+    auto serve = [this, caller = std::move(caller), engine = term ? &term->engine : nullptr]() mutable {
+      reception.receive(std::move(caller.socket), engine,
+                        [&] { queues[io::worker_index()].end_turn(caller.turn); });
+      --sockets_of_worker[io::worker_index()];
     };
-    (term ? term->clients : tasks).spawn_on(worker, std::move(serve), io::StackSize::large);
+    (term ? term->clients : tasks).spawn_on(io::worker_index(), std::move(serve), io::StackSize::large);
+  }
+
+  // It counts as queued until it is closed, so that no stranger is evicted to make room for it.
+  void see_off(std::unique_ptr<io::Socket> socket) {
+    abandoned_logins.add();
+    tasks.spawn_on(io::worker_index(), [this, socket = std::move(socket)]() mutable {
+      reception.see_off(*socket);
+      socket.reset();
+      --sockets_of_worker[io::worker_index()];
+      --queued;
+    });
+  }
+
+  void watch_for_overload() {
+    uint64_t refusals = 0;
+    uint64_t hangups = 0;
+    uint64_t lost_logins = 0;
+    const auto growth = [](uint64_t& earlier, uint64_t latest) {
+      return latest - std::exchange(earlier, latest);
+    };
+    while (io::sleep_for(std::chrono::seconds(1)).ok()) {
+      if (growth(refusals, reception.refused_transactions()) > 0)
+        refuses_until = io::after(memory_of_overload);
+      if (growth(hangups, reception.abandoned_transactions()) >= worrying_hangups_a_second)
+        loses_clients_until = io::after(memory_of_overload);
+      if (growth(lost_logins, abandoned_logins.value()) >= worrying_hangups_a_second)
+        loses_callers_until = io::after(memory_of_overload);
+    }
   }
 
   std::unique_ptr<Term> replace_term(std::unique_ptr<Term> next) {
@@ -119,12 +177,15 @@ struct Server::Parts {
   const size_t max_sockets;
   const std::unique_ptr<io::Listener> listener;
   Reception reception;
-  std::vector<std::atomic<size_t>> sockets_of_worker;
-  // Accepted, and without a task yet. The kernel's own queue is too short for a storm, and what it drops
-  // comes again only after a second.
-  std::deque<Caller> waiting;
+  std::vector<std::atomic<size_t>> sockets_of_worker;  // With those in its queue.
+  std::deque<LoginQueue> queues;
+  Counter abandoned_logins;
+  std::atomic<size_t> queued = 0;
   std::atomic<bool> expects_engine = false;
-  io::Signal line_has_changed;
+  std::atomic<io::Instant> refuses_until{};
+  std::atomic<io::Instant> loses_clients_until{};
+  std::atomic<io::Instant> loses_callers_until{};
+  io::LogThrottle accept_warnings{accept_retry_delay};
   std::mutex term_mutex;
   std::unique_ptr<Term> term;
   io::TaskGroup tasks;
@@ -151,8 +212,11 @@ Result<std::unique_ptr<Server>> Server::start(io::Environment& environment, Serv
   }
   ASSIGN_OR_RETURN(auto listener, environment.network().listen(options.listen));
   auto parts = std::make_unique<Parts>(environment, options, std::move(tls), std::move(listener));
-  parts->tasks.spawn([&server = *parts] { server.accept_clients(); });
-  parts->tasks.spawn([&server = *parts] { server.let_clients_in(); });
+  for (size_t count = 0; count < accepting_tasks; ++count)
+    parts->tasks.spawn([&server = *parts] { server.accept_clients(); });
+  for (size_t worker = 0; worker < environment.worker_count(); ++worker)
+    parts->tasks.spawn_on(worker, [&server = *parts] { server.let_clients_in(); });
+  parts->tasks.spawn([&server = *parts] { server.watch_for_overload(); });
   return std::unique_ptr<Server>(new Server(std::move(parts)));
 }
 
@@ -178,6 +242,23 @@ void Server::expect_engine(bool is_expected) { parts_->expects_engine = is_expec
 
 io::Address Server::address() const { return parts_->listener->address(); }
 
-void Server::report(MetricsVisitor& visitor) const { parts_->reception.report(visitor); }
+void Server::report(MetricsVisitor& visitor) const {
+  parts_->reception.report(visitor);
+  visitor.gauge("login_queue_length", "Callers whose logins have not begun.",
+                static_cast<double>(parts_->queued));
+  visitor.counter("login_queue_hangups_total", "Callers that hung up before their logins began.",
+                  parts_->abandoned_logins.value());
+}
+
+std::string Server::trouble() const {
+  const io::Instant now = io::now();
+  if (now < parts_->refuses_until.load())
+    return "is overloaded: it refuses transactions that get no turn within queue_timeout";
+  if (now < parts_->loses_clients_until.load())
+    return "is overloaded: clients hang up while they wait for a turn";
+  if (now < parts_->loses_callers_until.load())
+    return "has a storm of logins: callers hang up while they wait for their turn";
+  return "";
+}
 
 }  // namespace spillway::pgwire

@@ -8,6 +8,7 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 
 #include "base/metrics.h"
 #include "base/status.h"
@@ -37,6 +38,9 @@ class Server {
 
   io::Address address() const;
   void report(MetricsVisitor& visitor) const;  // From any thread.
+  // What overload has done to clients in the last seconds, as the rest of a sentence about this node. Usually empty.
+  // From any thread.
+  std::string trouble() const;
 
  private:
   struct Parts;

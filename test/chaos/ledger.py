@@ -83,6 +83,10 @@ class Ledger:
         self._runs.append(Pgbench(dsn or any_of(self._dsns), self._scale, prefix, seconds, rate, clients, threads))
         return self._runs[-1]
 
+    def include(self, run):
+        """Of another client, whose payments the next audit must expect."""
+        self._runs.append(run)
+
     @contextlib.contextmanager
     def paying(self, rate, clients=8):
         """pgbench never reconnects, so a new one starts every few seconds, whatever has become of the last."""

@@ -7,16 +7,20 @@ import time
 
 from . import vitals
 from .connection import Connection, Lost, Refused
+from .crowd_scenarios import BEFORE_S, CROWD_SCENARIOS, Crowd, is_right
 from .disks import Directory
+from .ledger import any_of
 from .rig import Rig, Shape
 from .scenarios import SCENARIOS, at_most
-from .timeline import read_timeline
+from .timeline import Second, read_timeline
 from .trial import Trial
 
 _CORES = sorted(os.sched_getaffinity(0))
 _WORKERS = max(2, len(_CORES) * 7 // 16)
 _CLIENTS, _THREADS, _LOG_LIMIT = 512, max(1, len(_CORES) // 4), 4 * 2**30
 _WARM_UP_S, _SETTLE_S, _BEFORE_S, _PATIENCE_S = 10, 2, 5, 4
+
+SHARE_OF_THE_PEAK = 0.8
 
 
 def standard_rig(scale):
@@ -120,16 +124,35 @@ class Experiment:
         return seen
 
 
+def _judge(rig, trial, name, findings):
+    findings.append(at_most("nodes that did not recover", len(rig.wait_until_whole(timeout_s=300)), 0))
+    for finding in findings:
+        if not finding.holds:
+            trial.fail(f"{name}: {finding.name}", f"{finding.value}, not {finding.limit}")
+
+
+def _measure_with_a_crowd(rig, trial, name, rate):
+    scenario, peak, primary = CROWD_SCENARIOS[name], rate / SHARE_OF_THE_PEAK, rig.leader()
+    trial.note(f"begin {name}")
+    crowd = Crowd(rig.spillway, any_of(rig.dsns), rig.shape.scale, scenario.length_s, round(peak / 2), _THREADS, scenario.flags)
+    trial.ledger.include(crowd)
+    crowd.read_until(0)
+    trial.note("the fault")
+    with scenario.fault(primary):
+        crowd.read_until(scenario.held_s)
+    findings = scenario.judge(crowd.wait(), peak) + is_right(crowd)
+    _judge(rig, trial, name, findings)
+    return {"name": name, "rate": round(peak / 2), "held_s": scenario.held_s, "findings": findings, "lag_mib": 0, "worst_lag_mib": 0,
+            "timeline": [Second(at, line["tps"], line["p99_ms"], line["max_ms"]) for at, line in crowd.seconds.items() if at >= -BEFORE_S]}
+
+
 def _measure(rig, trial, name, rate):
     scenario = SCENARIOS[name]
     trial.note(f"begin {name}")
     experiment = Experiment(rig, trial, scenario, rate)
     seen = experiment.run()
     findings = [finding for judge in scenario.judges for finding in judge(seen)]
-    findings.append(at_most("nodes that did not recover", len(rig.wait_until_whole(timeout_s=300)), 0))
-    for finding in findings:
-        if not finding.holds:
-            trial.fail(f"{name}: {finding.name}", f"{finding.value}, not {finding.limit}")
+    _judge(rig, trial, name, findings)
     return {"name": name, "rate": None if scenario.saturated else rate, "held_s": scenario.held_s, "findings": findings,
             "lag_mib": experiment.lag_bytes // 2**20, "worst_lag_mib": experiment.worst_lag_bytes // 2**20,
             "storage_reads": [round(seen.growth("storage_reads_total", at, at + 1)) for at in range(seen.length_s)],
@@ -155,6 +178,6 @@ def run(spillway, directory, scale, rate, names):
         with vitals.recording(rig.databases + rig.storage, directory / "vitals.jsonl"):
             trial.ledger.start(_WARM_UP_S, None, _CLIENTS, _THREADS).wait()
             with trial.recording(seed=1, large_commits=False):
-                results = [_measure(rig, trial, name, rate) for name in names]
+                results = [(_measure if name in SCENARIOS else _measure_with_a_crowd)(rig, trial, name, rate) for name in names]
         trial.judge()
     return trial, results

@@ -90,6 +90,7 @@ class DatabaseRole final : public Role {
       if (status.trouble.empty()) status.trouble = fitness_.trouble();
       standby_.describe(status);
     }
+    if (primary_ && status.trouble.empty()) status.trouble = clients_->trouble();
     if (std::string crawl = crawl_guard_.trouble(); !crawl.empty()) status.trouble = std::move(crawl);
     status.recollection = watcher_.recollection();
     status.removed_nodes = watcher_.roster().removed_names();

@@ -56,6 +56,7 @@ class Worker {
   void yield_until_end_of_turn();
   void yield_if_slice_has_ended();
   void put_aside();
+  const TaskQueue& very_long_work() const { return very_long_work_; }
   // For a TurnBatch. Whoever closes it runs it, and otherwise its first task. That then releases the
   // `others`.
   enum class Part : uint8_t { is_served, runs_as_first, runs_as_last };

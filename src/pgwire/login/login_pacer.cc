@@ -1,6 +1,7 @@
 #include "pgwire/login/login_pacer.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "io/tasks/task.h"
 
@@ -13,6 +14,7 @@ constexpr size_t most_evicted_at_once = 16;
 }  // namespace
 
 void LoginPacer::wait_for_place(absl::FunctionRef<bool()> is_full) {
+  const std::scoped_lock lock(first_in_line_);
   const io::Instant arrival = io::now();
   while (!io::is_cancelled()) {
     ended_.reset();

@@ -1,9 +1,9 @@
-// LoginPacer decides when the server takes the next connection. After a failover thousands come at once. If
-// all began to log in together, none would finish before its client gave up, and if each newcomer pushed the
-// oldest out, none would finish at all. So they wait in line, where they cost nothing.
+// LoginPacer bounds the logins that are under way on all workers together, most of which wait for their clients. Each
+// holds memory and a socket. If each newcomer to a full server pushed the oldest out, none would finish in a storm. So
+// newcomers stay in their LoginQueue, where they cost nothing.
 //   LP1. While logins succeed, a newcomer waits for a place, and pushes nobody out.
 //   LP2. Clients that never log in hold a newcomer up for moments only, however many they are.
-// One task calls wait_for_place(). Any thread may call the rest.
+// Any task may call it.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,6 +11,7 @@
 #include <atomic>
 
 #include "io/lobby.h"
+#include "io/tasks/sync.h"
 #include "io/tasks/wakeup.h"
 
 namespace spillway::pgwire {
@@ -31,6 +32,7 @@ class LoginPacer {
   io::Lobby& lobby_;
   std::atomic<size_t> under_way_ = 0;
   std::atomic<io::Instant> last_success_{};
+  io::Mutex first_in_line_;  // For the members below.
   io::Wakeup ended_;
   size_t loiterers_ = 0;  // So many of those under way have shown no sign of finishing.
 };

@@ -1,6 +1,7 @@
 #include "pgwire/login/startup.h"
 
 #include <algorithm>
+#include <array>
 
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/text_scanner.h"
@@ -98,7 +99,23 @@ Result<Startup> decode_startup(uint32_t version, Bytes body, Replies& replies) {
   return startup;
 }
 
+Result<CancelKey> decode_cancel_key(Decoder& decoder) {
+  const CancelKey key{sql::get_big_endian<int32_t>(decoder), sql::get_big_endian<int32_t>(decoder)};
+  RETURN_IF_ERROR(decoder.finish("cancel request"));
+  return key;
+}
+
 }  // namespace
+
+std::optional<CancelKey> read_cancel_request(io::Socket& socket, io::Deadline deadline) {
+  std::array<char, 4 * sizeof(uint32_t)> packet{};
+  if (!socket.read_exactly(packet, deadline).ok()) return std::nullopt;
+  Decoder decoder(Bytes(packet.data(), packet.size()));
+  const auto size = sql::get_big_endian<uint32_t>(decoder);
+  const auto code = sql::get_big_endian<uint32_t>(decoder);
+  if (size != packet.size() || code != cancel_code) return std::nullopt;
+  return *decode_cancel_key(decoder);
+}
 
 Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const io::TlsContext* tls,
                                                       io::Deadline deadline) {
@@ -108,8 +125,7 @@ Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const io::TlsC
     Decoder decoder(packet);
     const auto code = sql::get_big_endian<uint32_t>(decoder);
     if (code == cancel_code) {
-      const CancelKey key{sql::get_big_endian<int32_t>(decoder), sql::get_big_endian<int32_t>(decoder)};
-      RETURN_IF_ERROR(decoder.finish("cancel request"));
+      ASSIGN_OR_RETURN(const CancelKey key, decode_cancel_key(decoder));
       return key;
     }
     if (code != tls_code && code != gss_code) {

@@ -8,7 +8,7 @@ namespace spillway::pgwire {
 // What a connection takes that has prepared a few statements and posts payments.
 constexpr size_t promised_bytes = 20 * KiB;
 constexpr size_t crowded_bytes = static_cast<size_t>(MemoryNeed::spillable);
-constexpr io::Duration long_time_in_line = std::chrono::milliseconds(250);
+constexpr io::Duration long_time_in_line = std::chrono::milliseconds(50);
 
 // It waits on its own stack, of which it keeps a page or two, and works on a borrowed one.
 void ConnectionLoop::run(io::StackPool& stacks) {
@@ -72,7 +72,11 @@ Status ConnectionLoop::receive() {
   RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline) : deadline));
   session_.begin_request();
   // An open transaction never queues, since it may have locks for which those inside are waiting.
-  if (begins_transaction) await_turn();
+  if (begins_transaction) {
+    await_turn();
+  } else {
+    session_.note_arrival_within_transaction();
+  }
   if (pass_) pass_->set_waits_for_client(false);
   connection_.preload();
   // A pipeline needs the rest only after its pages have come.
@@ -84,6 +88,7 @@ Status ConnectionLoop::receive() {
   // Under overload many clients give up, and their work would keep the others waiting until those give up
   // too.
   if (begins_transaction && pass_->time_in_line() > long_time_in_line && has_given_up()) [[unlikely]] {
+    turnstile_.abandoned.add();
     return error(Code::unavailable, "the client has gone");
   }
   return {};
@@ -91,10 +96,12 @@ Status ConnectionLoop::receive() {
 
 void ConnectionLoop::await_turn() {
   const std::chrono::milliseconds timeout = connection_.settings().limits().timeout;
-  pass_.emplace(turnstile_, timeout, [this] {
+  const auto is_cancelled = [this] {
     return session_.activity().has_cancel_request() || session_.activity().is_terminated();
-  });
+  };
+  pass_.emplace(turnstile_, timeout, is_cancelled, connection_.settings().queue_timeout());
   if (timeout.count() > 0) session_.note_time_in_line(pass_->time_in_line());
+  session_.note_turn(pass_->is_refused());
 }
 
 // A listener looks for itself, so that no commit has to wake anybody.

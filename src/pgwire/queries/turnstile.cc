@@ -13,18 +13,23 @@ constexpr io::Duration review_interval = std::chrono::milliseconds(2);
 // A worker is busy if a task that becomes ready waits this long for it.
 constexpr io::Duration busy_delay = std::chrono::microseconds(150);
 constexpr io::Duration time_between_calls = std::chrono::milliseconds(200);
+constexpr io::Duration time_between_tries_to_refuse = std::chrono::milliseconds(50);
 constexpr uint8_t weight_of_a_conversation = 3;
 constexpr size_t fewest_added_places = 8;
 
 }  // namespace
 
-Turnstile::Pass::Pass(Turnstile& turnstile, io::Duration timeout, const std::function<bool()>& is_cancelled)
+Turnstile::Pass::Pass(Turnstile& turnstile, io::Duration timeout, const std::function<bool()>& is_cancelled,
+                      io::Duration queue_timeout)
     : turnstile_(turnstile), since_(io::now()) {
   if (turnstile.line_.empty() && turnstile.has_free_place()) [[likely]] {
     take_place(since_);
   } else {
     // Unbounded: the reviewer keeps the line moving (G2).
-    wait_in_line(timeout > io::Duration() ? since_ + timeout : io::no_deadline, is_cancelled);
+    const auto end_of = [this](io::Duration time) {
+      return time > io::Duration() ? since_ + time : io::no_deadline;
+    };
+    wait_in_line(end_of(timeout), end_of(queue_timeout), is_cancelled);
   }
 }
 
@@ -33,16 +38,23 @@ Turnstile::Pass::~Pass() {
   turnstile_.let_in();
 }
 
-void Turnstile::Pass::wait_in_line(io::Deadline deadline, const std::function<bool()>& is_cancelled) {
+void Turnstile::Pass::wait_in_line(io::Deadline deadline, io::Deadline refusal,
+                                   const std::function<bool()>& is_cancelled) {
   Turnstile& turnstile = turnstile_;
   turnstile.line_.push_back(*this);
   if (turnstile.reviewer_ == nullptr) turnstile.reviewer_ = this;
   while (state_ == State::in_line && !io::is_cancelled()) {
-    const Status called = called_.wait(turnstile.reviewer_ == this ? io::after(review_interval) : deadline);
+    const Status called =
+        called_.wait(turnstile.reviewer_ == this ? io::after(review_interval) : std::min(deadline, refusal));
     called_.reset();
     if (called.is(Code::timed_out) && turnstile.reviewer_ == this) turnstile.review_places();
-    if (state_ == State::in_line && (io::now() >= deadline || (is_cancelled && is_cancelled())))
-      break;  // G5.
+    if (state_ != State::in_line) break;
+    const io::Instant now = io::now();
+    if (now >= deadline || (is_cancelled && is_cancelled())) break;  // G5.
+    if (now < refusal) continue;
+    is_refused_ = turnstile.may_refuse(*this, now);
+    if (is_refused_) break;
+    refusal = std::min(now + time_between_tries_to_refuse, since_ + latest_refusal);
   }
   if (state_ == State::in_line) {
     turnstile.line_.erase(*this);
@@ -92,6 +104,15 @@ void Turnstile::let_in() {
     next.called_.wake();
   }
   if (!line_.empty()) preload_object(*line_.first());
+}
+
+bool Turnstile::may_refuse(const Pass& pass, io::Instant now) {
+  if (now < pass.since_ + latest_refusal) {  // G6.
+    if (refusals_paid_until_ >= now + refusals_at_once * time_between_refusals) return false;
+    refusals_paid_until_ = std::max(refusals_paid_until_, now) + time_between_refusals;
+  }
+  refused.add();
+  return true;
 }
 
 void Turnstile::review_places() {

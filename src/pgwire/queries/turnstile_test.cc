@@ -1,6 +1,5 @@
 #include "pgwire/queries/turnstile.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "io/sim/simulation.h"
@@ -81,7 +80,8 @@ TEST(Turnstile, SlowClientsDoNotLeaveTheWorkerIdle) {
 }
 
 // On a worker that is always busy, behind a line that lasts for two seconds.
-io::Duration wait_under_overload(io::Duration timeout, io::Duration until_cancelled) {
+io::Duration wait_under_overload(io::Duration timeout, io::Duration until_cancelled,
+                                 io::Duration queue_timeout = {}) {
   io::Simulation simulation(1);
   io::Machine& machine = simulation.add_machine("busy", 1);
   io::Duration waited{};
@@ -101,7 +101,9 @@ io::Duration wait_under_overload(io::Duration timeout, io::Duration until_cancel
     }
     while (arrived < 20 * Turnstile::places) io::yield();
     const io::Instant cancellation = io::now() + until_cancelled;
-    waited = Turnstile::Pass(turnstile, timeout, [&] { return io::now() >= cancellation; }).time_in_line();
+    waited = Turnstile::Pass(
+                 turnstile, timeout, [&] { return io::now() >= cancellation; }, queue_timeout)
+                 .time_in_line();
   };
   simulation.run([&] { machine.run(story); });
   return waited;
@@ -112,9 +114,38 @@ TEST(Turnstile, ATimeoutOrACancelRequestEndsTheWaitUnderOverload) {
   EXPECT_LT(wait_under_overload({}, 300ms), 600ms);
 }
 
-TEST(Turnstile, TheWaitUnderOverloadHasABound) {
-  const io::Duration waited = wait_under_overload({}, 1h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(waited, 1s) << "known bug: a long line", "known bug");
+TEST(Turnstile, TheWaitUnderOverloadHasABound) { EXPECT_LT(wait_under_overload({}, 1h, 900ms), 1s); }
+
+// A crowd comes back as soon as it is served or refused, on a worker that is always busy.
+uint64_t refusals_in_six_seconds(io::Duration queue_timeout, io::Duration& longest_wait) {
+  io::Simulation simulation(1);
+  io::Machine& machine = simulation.add_machine("busy", 1);
+  Turnstile turnstile;
+  const auto story = [&] {
+    io::TaskGroup crowd(machine);
+    crowd.spawn([&] {
+      for (; !io::is_cancelled(); io::yield()) machine.hold_worker(0, 1ms);
+    });
+    for (size_t client = 0; client < 60 * Turnstile::places; ++client) {
+      crowd.spawn([&] {
+        while (!io::is_cancelled()) {
+          const Turnstile::Pass pass(turnstile, {}, {}, queue_timeout);
+          longest_wait = std::max(longest_wait, pass.time_in_line());
+          if (!pass.is_refused()) io::sleep_for(95ms).ignore();
+        }
+      });
+    }
+    io::sleep_for(6s).ignore();
+  };
+  simulation.run([&] { machine.run(story); });
+  return turnstile.refused.value();
+}
+
+TEST(Turnstile, RefusalsDoNotCrowdOutWorkAndYetNobodyWaitsMuchOverFiveSeconds) {
+  io::Duration longest_wait{};
+  EXPECT_GT(refusals_in_six_seconds(5s, longest_wait), 0);
+  EXPECT_LT(refusals_in_six_seconds(500ms, longest_wait), 10'000);  // Of 70,000 that would be due.
+  EXPECT_LT(longest_wait, Turnstile::latest_refusal + 100ms);
 }
 
 TEST(Turnstile, ThoseInLineLeaveWhenTheyAreCancelled) {

@@ -38,6 +38,14 @@ bool controls_transaction_or_session(std::string_view text) {
   return is_empty_or_begins_with(verbs, text);
 }
 
+// A driver may ignore an error of BEGIN or of a reset, so the refusal waits for a statement that does work. No
+// savepoint may come before it, or ROLLBACK TO could save the transaction (D11).
+bool can_be_refused_a_turn(std::string_view text) {
+  static constexpr auto savepoint = std::to_array<std::string_view>({"savepoint"});
+  return !controls_transaction_or_session(text) ||
+         (is_empty_or_begins_with(savepoint, text) && !is_empty_or_begins_with({}, text));
+}
+
 // Whether a bound write may go by its plan although this object has been made, changed or dropped since.
 bool leaves_bound_writes_right(const Object& object, bool is_new) {
   switch (object.kind()) {
@@ -191,6 +199,13 @@ void SessionState::begin_statement(std::string_view text, Message message) {
   if (begins_transaction) {
     activity.begin_transaction(statement_start_);
     follow_server_defaults();
+  }
+  if (queue_refusal != QueueRefusal::none && !block.has_failed() && can_be_refused_a_turn(text))
+      [[unlikely]] {
+    queue_refusal = QueueRefusal::told;
+    time_in_line_ = {};
+    fail(sqlstate::insufficient_resources,
+         "the server is overloaded: the transaction got no turn within queue_timeout");
   }
   if (const io::Duration waited = std::exchange(time_in_line_, {});
       waited > io::Duration() && !controls_transaction_or_session(text)) [[unlikely]] {

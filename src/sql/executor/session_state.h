@@ -38,6 +38,9 @@ class SessionState final : public FunctionHost {
   void pause_timer();
   void reset_timer() { time_carried_over_ = {}; }
   void note_time_in_line(io::Duration time) { time_in_line_ = time; }
+  // What has arrived got no turn within queue_timeout. It stays `untold` until a statement has failed for that.
+  enum class QueueRefusal : uint8_t { none, untold, told };
+  QueueRefusal queue_refusal = QueueRefusal::none;
   void fail_if_cancelled() const;
   // Starts the timer, notes the time, and begins a transaction unless one is open. It fails if the client's
   // request has been cancelled, also between two of its statements or messages. The statements of one message

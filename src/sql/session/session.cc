@@ -384,7 +384,7 @@ void Session::preload_for_confirm() const {
 }
 
 bool Session::fetch(Pipeline& pipeline) {
-  if (!pipeline.has_hints_) return false;
+  if (!pipeline.has_hints_ || state_->queue_refusal != SessionState::QueueRefusal::none) return false;
   begin_request();
   const io::Instant began = io::recent_time();
   const PageReads before = PageReads::current();
@@ -438,6 +438,15 @@ void Session::cancel() { state_->activity.cancel(); }
 void Session::terminate() { state_->activity.terminate(); }
 
 void Session::note_time_in_line(io::Duration time) { state_->note_time_in_line(time); }
+
+void Session::note_turn(bool is_refused) {
+  state_->queue_refusal = is_refused ? SessionState::QueueRefusal::untold : SessionState::QueueRefusal::none;
+}
+
+// Otherwise a client that retries with "ROLLBACK; BEGIN; ..." would never ask for a turn again, nor get one.
+void Session::note_arrival_within_transaction() {
+  if (state_->queue_refusal == SessionState::QueueRefusal::told) note_turn(false);
+}
 
 void Session::note_arrival() {
   if (state_->standby) state_->standby->note_arrival();

@@ -150,6 +150,10 @@ class Session {
   void begin_request();
   // That counts towards the timeout of the request's first statement.
   void note_time_in_line(io::Duration time);
+  // Call one of these for each arrival. If what begins a transaction is refused, then all that came with it fails with
+  // 53000, except statements that only control the transaction or the session. After a lone BEGIN, what comes next does.
+  void note_turn(bool is_refused);
+  void note_arrival_within_transaction();
   // The client has sent nothing more, so a cancel request that comes now is not meant for its next message.
   void end_request() { is_amid_request_ = false; }
   // Cancels the running statement, and fails every later one.

@@ -348,6 +348,7 @@ constexpr Parameter parameters[] = {
     factor("parallel_tuple_cost", "0.1"),
     {.name = "password_encryption", .default_value = "scram-sha-256", .canonical = fixed_word},
     {.name = "plan_cache_mode", .default_value = "auto", .canonical = plan_cache_mode},
+    {.name = "queue_timeout", .default_value = "5s", .canonical = duration},
     {.name = "quote_all_identifiers", .default_value = "off", .canonical = fixed_boolean},
     factor("random_page_cost", "4"),
     factor("recursive_worktable_factor", "10", 0.001, 1e+06),

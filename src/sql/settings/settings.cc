@@ -231,6 +231,7 @@ void Settings::refresh() {
   idle_blocker_timeout_ = duration_setting(value("idle_blocker_timeout"));
   idle_in_transaction_timeout_ = duration_setting(value("idle_in_transaction_session_timeout"));
   idle_session_timeout_ = duration_setting(value("idle_session_timeout"));
+  queue_timeout_ = duration_setting(value("queue_timeout"));
   work_memory_bytes_ = memory_setting(value("work_mem"));
   slow_statement_time_ = duration_setting(value("log_min_duration_statement"));
   if (slow_statement_time_.count() < 0) slow_statement_time_ = std::chrono::nanoseconds::max();

@@ -67,6 +67,7 @@ class Settings {
   std::chrono::milliseconds idle_blocker_timeout() const { return idle_blocker_timeout_; }
   std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
   std::chrono::milliseconds idle_session_timeout() const { return idle_session_timeout_; }
+  std::chrono::milliseconds queue_timeout() const { return queue_timeout_; }
   size_t work_memory_bytes() const { return work_memory_bytes_; }
   std::chrono::nanoseconds slow_statement_time() const { return slow_statement_time_; }
   const TimeZone& time_zone() const { return time_zone_; }
@@ -152,6 +153,7 @@ class Settings {
   std::chrono::milliseconds idle_blocker_timeout_{0};
   std::chrono::milliseconds idle_in_transaction_timeout_{0};
   std::chrono::milliseconds idle_session_timeout_{0};
+  std::chrono::milliseconds queue_timeout_{0};
   size_t work_memory_bytes_ = 0;
   std::chrono::nanoseconds slow_statement_time_{0};
   TimeZone time_zone_;
