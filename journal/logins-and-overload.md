@@ -22,6 +22,8 @@ The primary is killed under 9,000 transactions a second. Clients give up after 2
 | `LoginQueue` alone | P-384 | In the second second, with p99 up to 1.4 s | 1,513 | Not in 18 s |
 | `LoginQueue`, and the server asks for X25519 | P-384 | In the second second | 3,788 | After 12 s |
 
+With six workers on the same 12 cores, all 5,000 were in after 6 s. Fourteen workers were not measured.
+
 ## Overload
 
 The clients offer 17,000 a second, and four times that for 10 s. They time out after 150 ms, drop what is 1 s late, and begin with X25519.
