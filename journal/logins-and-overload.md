@@ -39,6 +39,12 @@ Flat out, 512 of them did 37,000 to 41,000 a second, and 5,000 did 32,000.
 That is 89% of what the same 5,000 clients get when they are patient, and 70% of the best rate in that session. The last row is 76% of its session's best.
 The line passes 150 ms once, and then all clients time out together, since closing a session costs about as much as serving it. From then on the line is short, because few are let in.
 
+## The rows in the table of limits
+
+They ran once, on 12 cores of a busy machine instead of the standard rig: five workers, three threads of clients, and a peak of 30,000 that was assumed, not measured.
+No answer was wrong, but three limits were missed. In `login-storm` all were in after 12 s, not 10, and one second had no login. In `overload` the rate was normal
+5 s afterwards, but p99 was 19 ms, not 10. The cause was not looked for.
+
 ## What failed
 
 - **Counting only the logins that are ready to run.** It needs no places, so silent callers hold nothing. But the first step of a login is cheap, and a client machine that is itself
