@@ -18,7 +18,7 @@ all: build/build.ninja
 # Takes a new cmake/spillway.proftext, by which the layers are compiled: see CONTRIBUTING.md.
 profile: | all-packages
 	cmake -S . -B build-profile -G Ninja -DSPILLWAY_PROFILE=generate
-	ninja -C build-profile -j$(JOBS) spillway
+	ninja -C build-profile -j$(JOBS) spillway load_generator
 	bench/profile/train build-profile/spillway $(TRAIN_FLAGS)
 	$(MAKE) all
 
