@@ -14,4 +14,7 @@ Definitions of earlier versions get their ids in the check after the upgrade (`n
 A view with `'audit'::regnamespace` then stood twice in `pg_class`, which stopped `pg_dump`, and GRANT ON ALL TABLES IN SCHEMA audit covered it. A comparison of dumps with PostgreSQL found that.
 Such lists now come from `members_of`.
 
-**Test:** `test/differential/test_what_definitions_name.py` and `test/old_data/test_old_names.py`.
+The upgrade at first preferred the definition's own schema to `public`. A table `app.t` with `DEFAULT next_id('numbers')`, used under the default search path, then drew from `app.numbers` instead of `public.numbers`.
+A name that both schemas have now stays a name, and the log says so. The upgrade had also missed a parameter's `DEFAULT 'numbers'`.
+
+**Test:** `test/differential/test_what_definitions_name.py`, `NameUpgrade.*` in `sql_test` and `test/old_data/test_old_names.py`.

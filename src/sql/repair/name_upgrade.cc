@@ -1,5 +1,7 @@
 #include "sql/repair/name_upgrade.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 #include <ranges>
 #include <set>
@@ -20,14 +22,15 @@ namespace {
 
 class NameReplacer {
  public:
-  NameReplacer(SessionState& session, const Object& holder) : session_(session) {
-    const std::string own = quote_identifier(name_of_namespace(*session.catalog.schema(), holder.parent));
-    session.set_setting("search_path", own + ", public", /*local=*/true);  // NU1.
-  }
+  NameReplacer(SessionState& session, const Object& holder)
+      : session_(session),
+        holder_(holder.name),
+        own_namespace_(quote_identifier(name_of_namespace(*session.catalog.schema(), holder.parent))) {}
 
   bool has_replaced_any() const { return has_replaced_any_; }
 
-  void replace_in(std::string& text) {
+  // The text is converted to the type `wanted`, if that is known.
+  void replace_in(std::string& text, Type wanted = {}) {
     if (text.find('\'') == std::string::npos) return;
     const StoredExpression stored(text);
     Respellings ids;
@@ -37,10 +40,14 @@ class NameReplacer {
       if (id) ids[literal.offset] = text_of(*id);
       return id.has_value();
     };
+    const auto replace_if_name = [&](const ast::Expr& value, Type type) {
+      const auto* literal = value.as<ast::Literal>();
+      if (literal == nullptr || literal->kind != ast::Literal::Kind::string) return;
+      if (is_object_reference(type) && replace(*literal, type)) casts[literal->offset] = to_string(type);
+    };
     for_each_name_literal(stored.node(), replace);
-    for_each_quoted_argument(stored.node(), [&](const ast::Literal& literal, Type type) {
-      if (is_object_reference(type) && replace(literal, type)) casts[literal.offset] = to_string(type);
-    });
+    for_each_argument(stored.node(), replace_if_name);
+    replace_if_name(stored.node(), wanted);
     if (!ids.empty()) text = deparse_expression(stored.node(), ids, {}, casts);
   }
 
@@ -62,10 +69,24 @@ class NameReplacer {
   }
 
  private:
-  std::optional<ObjectId> id_for(Type type, std::string_view name) try {
-    const std::optional<ObjectId> id = id_in(name) ? std::nullopt : lock_named_by(session_, type, name);
+  // NU1.
+  std::optional<ObjectId> id_for(Type type, std::string_view name) {
+    if (id_in(name)) return std::nullopt;
+    const std::optional<ObjectId> id = find_under(own_namespace_ + ", public", type, name);
+    if (id != find_under("public, " + own_namespace_, type, name)) {
+      spdlog::warn(
+          R"(a name in the definition of {}.{} means an object in that schema and another in public, )"
+          "so it is still looked up at each use. Define it again with the schema's name",
+          own_namespace_, quote_identifier(holder_));
+      return std::nullopt;  // NU2.
+    }
     has_replaced_any_ |= id.has_value();
     return id;
+  }
+
+  std::optional<ObjectId> find_under(const std::string& search_path, Type type, std::string_view name) try {
+    session_.set_setting("search_path", search_path, /*local=*/true);
+    return lock_named_by(session_, type, name);
   } catch (const SqlError& error) {
     if (!is_fault_of_query(error) && !is_for_missing_object(error)) throw;
     return std::nullopt;  // NU2.
@@ -91,8 +112,7 @@ class NameReplacer {
   }
 
   // Of the calls of users' functions, each with the type of its parameter.
-  void for_each_quoted_argument(const ast::Expr& root,
-                                absl::FunctionRef<void(const ast::Literal&, Type)> visit) {
+  void for_each_argument(const ast::Expr& root, absl::FunctionRef<void(const ast::Expr&, Type)> visit) {
     const std::shared_ptr<const Schema> schema = session_.catalog.schema();
     walk(root, [&](const ast::Expr& node) {
       const auto* call = node.as<ast::FunctionCall>();
@@ -100,16 +120,14 @@ class NameReplacer {
           call == nullptr ? nullptr
                           : schema->find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
       const auto match = function == nullptr ? std::nullopt : ArgumentMatch::of(*function, *call);
-      for (size_t i = 0; match && i < call->arguments.size(); ++i) {
-        const auto* literal = call->arguments[i].as<ast::Literal>();
-        if (literal != nullptr && literal->kind == ast::Literal::Kind::string)
-          visit(*literal, match->types[i]);
-      }
+      for (size_t i = 0; match && i < call->arguments.size(); ++i) visit(call->arguments[i], match->types[i]);
       return true;
     });
   }
 
   SessionState& session_;
+  const std::string holder_;
+  const std::string own_namespace_;
   bool has_replaced_any_ = false;
 };
 
@@ -118,6 +136,9 @@ void replace_and_store(Kind object, RepairSession& session) {
   NameReplacer replacer(session.execution().session(), object);
   if constexpr (std::same_as<Kind, StoredView>) {
     replacer.replace_in(object);
+  } else if constexpr (std::same_as<Kind, StoredFunction>) {
+    for (FunctionParameter& parameter : object.parameters)
+      replacer.replace_in(parameter.default_text, parameter.declared.type);
   } else {
     for_each_stored_expression(object, [&](std::string& text) { replacer.replace_in(text); });
   }

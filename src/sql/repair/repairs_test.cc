@@ -1,7 +1,11 @@
 #include "sql/repair/repairs.h"
 
+#include <re2/re2.h>
+
 #include "base/testing/status_matchers.h"
 #include "btree/access/range_reader.h"
+#include "sql/catalog/records.h"
+#include "sql/catalog/stored_texts.h"
 #include "sql/testing/test_engine.h"
 #include "txn/api/database_parts.h"
 #include "txn/common/stored_format.h"
@@ -282,6 +286,44 @@ TEST(IndexUpgrade, ACheckThatCannotBeJudgedBecomesNotValidAndOneThatReadsTheCloc
     TestSession sql(engine);
     EXPECT_EQ(sql("SELECT conname FROM pg_constraint WHERE NOT convalidated"), "writes");
     EXPECT_EQ(sql("INSERT INTO t VALUES (7)"), "23514");
+  });
+}
+
+// 0.4.0 kept the name of the sequence `numbers` where no cast was written.
+void put_names_back(TestEngine& engine) {
+  const auto put_back = [](std::string& text) {
+    RE2::GlobalReplace(&text, R"(CAST\('\d+' AS regclass\))", "'numbers'");
+  };
+  Transaction transaction(*engine.database());
+  ASSERT_OK(transaction.begin());
+  for_each_record(transaction, RecordKind::object, [&](ObjectId id, Bytes record) {
+    if (record.find("AS regclass)") == Bytes::npos) return;
+    const auto object = decode_object(record, [](ObjectId, int64_t) { return nullptr; });
+    if (auto* table = dynamic_cast<Table*>(object.get())) for_each_stored_expression(*table, put_back);
+    if (auto* function = dynamic_cast<StoredFunction*>(object.get()))
+      for_each_stored_expression(*function, put_back);
+    ASSERT_OK(transaction.put(first_tree, record_key(RecordKind::object, id), encode_object(*object)));
+  });
+  ASSERT_OK(transaction.commit());
+}
+
+TEST(NameUpgrade, ANameGetsAnIdOnlyIfItsMeaningIsClear) {
+  with_engine([](TestEngine& engine) {
+    TestSession(engine).must(R"(
+        CREATE SEQUENCE numbers; CREATE SCHEMA one; CREATE SCHEMA two; CREATE SEQUENCE two.numbers START 100;
+        CREATE FUNCTION next_id(s regclass DEFAULT 'numbers') RETURNS bigint LANGUAGE sql AS 'SELECT nextval(s)';
+        CREATE TABLE one.t (id bigint PRIMARY KEY DEFAULT next_id('numbers'));
+        CREATE TABLE two.t (id bigint PRIMARY KEY DEFAULT next_id('numbers')))");
+    put_names_back(engine);
+    reopen_as_after_an_upgrade(engine, "0.4.0");
+    (*engine).repairs().upgrade().run();
+
+    TestSession sql(engine);
+    EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "1");
+    sql.must("SET search_path = two, public");
+    EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "100");
+    EXPECT_EQ(sql("INSERT INTO one.t DEFAULT VALUES RETURNING id"), "2");
+    EXPECT_EQ(sql("SELECT next_id()"), "3");
   });
 }
 
