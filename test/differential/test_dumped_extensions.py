@@ -3,6 +3,8 @@ import subprocess
 
 import pytest
 
+from harness.marks import known_bug
+
 from .test_stored_rows_and_dumps import restore_own_dump
 from .twins import Statement, outcome_of
 
@@ -16,12 +18,16 @@ USES = {
     "domain": "CREATE DOMAIN sealed AS text CHECK (digest(VALUE, 'md5') <> '')",
     "function": f"""CREATE FUNCTION seal(body text) RETURNS bytea LANGUAGE sql AS $$ SELECT public.{SEAL} $$;
                     CREATE MATERIALIZED VIEW v AS SELECT seal(body) FROM entry""",
+    "function that names another schema": f"""CREATE SCHEMA other; CREATE EXTENSION pgcrypto SCHEMA other;
+        CREATE FUNCTION seal(body text) RETURNS bytea LANGUAGE sql AS $$ SELECT other.{SEAL} $$;
+        CREATE MATERIALIZED VIEW v AS SELECT seal(body) FROM entry""",
     "ids": "ALTER TABLE entry ADD token uuid DEFAULT uuid_generate_v4(); CREATE VIEW v AS SELECT public.uuid_nil(), gen_random_bytes(0)",
     "beside a user's digest": f"""CREATE SCHEMA other; CREATE UNIQUE INDEX ON entry ({SEAL});
                                   CREATE FUNCTION digest(text, text) RETURNS bytea LANGUAGE sql AS 'SELECT NULL::bytea'""",
 }
 
 
+@known_bug("an extension in another schema", case="function that names another schema")
 @pytest.mark.parametrize("use", USES)
 def test_a_dump_restores(twins, spillway_dsn, postgres_dsn, use):
     made = outcome_of(twins.spillway, Statement(f"CREATE TABLE entry (body text); INSERT INTO entry VALUES ('one'), ('two'); {USES[use]}"))
