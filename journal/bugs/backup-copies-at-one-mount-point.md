@@ -31,6 +31,10 @@ There every birth was zero, which means unknown, and two zeros were taken for on
 | Let a tombstone free only the record that `backup` wrote | Kept for unknown births (RC5). Alone, it asks for `--forget` after every copy that expires, and a copy still frees the original whose place it has taken |
 | Have each part write its directory's birth into its label | Chosen (RC4). One part that still has its birth makes an original, so a replaced disk costs nothing. A copy is known by its own birth, and its own tombstone frees it |
 
+At first only the labels of a whole backup gave it a birth. A copy that was half removed, had lost its labels, or was made before its backup had ended thus had an unknown one, and its
+tombstone freed the original's record. Now the mark `unfinished` holds the birth too, any one part is enough, and a backup with neither file counts as a copy.
+To call every unfinished backup a copy would have been simpler, but one that fails between its record and its labels would then take a `--forget`.
+
 `test/backup/test_copies_on_servers.py` has the tests.
 
 A block copy of a disk has its births too. That copy, and one without births at the original's path, cannot be told from the original, so no command has ever seen it as a copy.

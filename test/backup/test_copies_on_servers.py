@@ -62,6 +62,51 @@ def test_nor_for_the_original_whose_place_it_has_taken(machines, has_first_log):
     assert not has_first_log()
 
 
+def lose_the_labels(machines, backup):
+    for label in machines.directory.glob(f"*/{backup}/label"):
+        label.unlink()
+
+
+def remove_half(machines, backup):
+    """As an expiry leaves it that is killed at the last server."""
+    lose_the_labels(machines, backup)
+    (machines.disk(SERVERS[-1]) / backup / "expired").touch()
+    for server in SERVERS[:-1]:
+        shutil.rmtree(machines.disk(server) / backup)
+
+
+@pytest.mark.parametrize("spoil", [lose_the_labels, remove_half])
+def test_nor_does_a_copy_without_labels(machines, has_first_log, spoil):
+    move(machines, "daily", "safe")
+    copy(machines, "safe", "daily")
+    spoil(machines, "daily/january")
+    assert "--forget" in expire(machines, "daily").stderr
+    assert has_first_log() and not any(machines.directory.glob("*/daily/january"))
+
+
+@pytest.fixture
+def first_mark(machines):
+    """A link on each server keeps the mark of the first backup, which that removes at its end."""
+    for server in SERVERS:
+        mark = machines.disk(server) / "daily/january/unfinished"
+        mark.parent.mkdir(parents=True)
+        mark.touch()
+        (machines.disk(server) / "mark").hardlink_to(mark)
+    return "mark"
+
+
+@pytest.mark.parametrize("is_copy", [True, False], ids=["copy", "original"])
+def test_a_backup_that_has_not_ended_frees_its_log_only_if_it_is_the_original(machines, first_mark, has_first_log, is_copy):
+    if is_copy:
+        move(machines, "daily", "safe")
+        copy(machines, "safe", "daily")
+    lose_the_labels(machines, "daily/january")
+    move(machines, first_mark, "daily/january/unfinished")
+    (machines.disk(SERVERS[0]) / "daily/january/expired").touch()  # Or the later one would have to be a minute old.
+    assert ("--forget" in expire(machines, "daily").stderr) == is_copy
+    assert has_first_log() == is_copy and not any(machines.directory.glob("*/daily/january"))
+
+
 def test_an_original_stays_one_when_a_server_gets_a_new_disk(machines, has_first_log):
     disk = machines.disk(SERVERS[0])
     shutil.copytree((disk / "daily").rename(disk / "old-disk"), disk / "daily")

@@ -100,8 +100,13 @@ Status PartWriter::discard_if_history_is_lost(const std::vector<std::string>& fi
 }
 
 Status PartWriter::mark_as_unfinished() {
-  RETURN_IF_ERROR(
-      environment_.disk().open(path_in(directory_, unfinished_mark_name), {.create = true}).status());
+  const std::string mark = path_in(directory_, unfinished_mark_name);
+  RETURN_IF_ERROR(environment_.disk().open(mark, {.create = true}).status());
+  // RC4. A copy may be made before there is a label.
+  if (const uint32_t birth = birth_of_directory(directory_); birth != unknown_birth) {
+    const Status noted = environment_.disk().append(mark, 0, bytes_of(birth));
+    if (!noted.is(Code::already_exists)) RETURN_IF_ERROR(noted);
+  }
   return environment_.disk().sync_directory(directory_);
 }
 

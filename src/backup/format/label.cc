@@ -1,8 +1,9 @@
 // The files of one part of a backup:
 //
 //   File                    Holds                                    Written
-//   unfinished              Nothing. It is removed once all parts    First
-//                           have their labels
+//   unfinished              The birth of the part's directory (4),   First
+//                           if that is known. It is removed once
+//                           all parts have their labels
 //   plan                    The backup's random id, the cluster,     Second
 //                           the layout, which part this is, the
 //                           number of copies, the position at which

@@ -1,6 +1,7 @@
 #include "backup/repository/catalog.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "backup/format/backup_file.h"
@@ -104,20 +105,38 @@ void note_missing_files(const BackupLabel& label, const std::vector<std::string>
     entry.shards_lacking_pieces[label.plan.part].insert(storage::shard_of(piece.extent));
 }
 
-// RC4.
+// What each part says of the directory in which it was written: in its label, or else in its mark.
+Result<std::map<size_t, uint32_t>> read_noted_births(const Destination& where, const std::string& directory,
+                                                     const std::vector<ListedPart>& parts,
+                                                     const std::vector<BackupLabel>& labels) {
+  std::map<size_t, uint32_t> births;
+  for (const BackupLabel& label : labels) births[label.plan.part] = label.birth;
+  for (const ListedPart& part : parts) {
+    if (births.contains(part.index) || !part.has(unfinished_mark_name)) continue;
+    const Result<std::string> mark =
+        where.repositories[part.index]->read(path_in(directory, unfinished_mark_name));
+    if (may_pass(mark.status())) return mark.status();
+    if (!mark.ok()) continue;
+    births[part.index] = mark->size() == sizeof(uint32_t) ? load<uint32_t>(mark->data()) : unknown_birth;
+  }
+  return births;
+}
+
+// RC4. One that says nothing, since it is damaged or half removed, may well be a copy.
 Result<uint32_t> find_own_birth(const Destination& where, const std::string& directory,
-                                const std::vector<BackupLabel>& labels) {
+                                const std::map<size_t, uint32_t>& noted_births) {
+  if (noted_births.empty()) return birth_of_undated_copy;
   uint32_t of_copy = unknown_birth;
-  for (const BackupLabel& label : labels) {
-    if (label.birth == unknown_birth) continue;
-    ASSIGN_OR_RETURN(const uint32_t birth, where.repositories[label.plan.part]->birth_of(directory));
-    if (birth == label.birth) return birth_of_original;
+  for (const auto& [part, noted] : noted_births) {
+    if (noted == unknown_birth) continue;
+    ASSIGN_OR_RETURN(const uint32_t birth, where.repositories[part]->birth_of(directory));
+    if (birth == noted) return birth_of_original;
     if (of_copy == unknown_birth) of_copy = birth == unknown_birth ? birth_of_undated_copy : birth;
   }
   return of_copy;
 }
 
-// Fills in what the labels say, if they make a backup that has ended (BL1).
+// Fills in its birth, and the rest of what the labels say if they make a backup that has ended (BL1).
 Status note_labels(const Destination& where, const std::string& directory,
                    const std::vector<ListedPart>& parts, FileCheck files, CatalogEntry& entry) {
   std::vector<BackupLabel> labels;
@@ -136,6 +155,8 @@ Status note_labels(const Destination& where, const std::string& directory,
       if (intact) labels.push_back(*std::move(intact));
     }
   }
+  ASSIGN_OR_RETURN(const auto noted_births, read_noted_births(where, directory, parts, labels));
+  ASSIGN_OR_RETURN(entry.own_birth, find_own_birth(where, directory, noted_births));
   for (const BackupLabel& label : labels) {
     const Status agreement = check_agree(where, directory, labels.front(), label);
     if (!agreement.ok()) return agreement.is(Code::not_found) ? Status() : agreement;
@@ -155,7 +176,6 @@ Status note_labels(const Destination& where, const std::string& directory,
   entry.taken_at = labels.front().taken_at;
   entry.as_of = labels.front().as_of();
   entry.running_time = labels.front().cluster_time.running();
-  ASSIGN_OR_RETURN(entry.own_birth, find_own_birth(where, directory, labels));
   for (size_t index = 0; index < where.repositories.size(); ++index) entry.lost_parts.insert(index);
   for (const BackupLabel& label : labels) {
     entry.size_bytes += label.size_bytes;
