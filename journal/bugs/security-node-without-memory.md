@@ -17,3 +17,5 @@ The count is ignored by a node that remembers keepers, so that a running cluster
 
 ## Cost
 A new cluster of one keeper needs the flag. A new or restored one does not start if `--storage-nodes` names other machines. The messages say both.
+
+A node that believes no keeper at first said why only in its log, and `status` said that it could not reach them. Now `status` names the flag too.

@@ -66,6 +66,7 @@ def test_a_cluster_of_one_keeper_needs_its_count_only_while_nobody_remembers_it(
     machines.start("storage", 1)
     machines.start_database_node(DATABASE)
     wait_for_words(capfd, "--keeper-count 1")
+    eventually(lambda: "--keeper-count 1" in machines.operate("status", check=False).stdout)
     machines.kill(DATABASE)
     machines.start_database_node(DATABASE, "--keeper-count=1")
     machines.sql("CREATE TABLE entry (id int)")

@@ -56,7 +56,8 @@ void Election::claim_turn_for(const std::string& successor) {
 }
 
 std::string Election::trouble() const {
-  if (last_poll_ != Code::ok) return "cannot reach the storage nodes";
+  if (last_poll_.is(Code::not_permitted)) return fmt::format("cannot take over: {}", last_poll_.message());
+  if (!last_poll_.ok()) return "cannot reach the storage nodes";
   if (!obstacle_.empty()) return "is still trying to take over: " + obstacle_;
   return std::string(change_ && io::now() - change_->began > patience_with_a_change_of_role ? change_->trouble
                                                                                             : "");
@@ -77,8 +78,8 @@ Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
     if (!tenancy.ok()) has_watched_throughout_ = false;
     limit = std::clamp(2 * (io::now() - asked), short_question_limit, long_question_limit);
     change_.reset();
-    const Code outcome = tenancy.status().code();
-    if (std::exchange(last_poll_, outcome) != outcome && !tenancy.ok() && !io::is_cancelled()) {
+    const Code earlier = std::exchange(last_poll_, tenancy.status()).code();
+    if (earlier != last_poll_.code() && !tenancy.ok() && !io::is_cancelled()) {
       spdlog::warn("could not take over now; check the storage nodes: {}", tenancy.status());
     }
     if (wins_turn(candidate, tenancy.ok() ? *tenancy : log::Tenancy::doubtful, rank())) return {};
@@ -125,8 +126,8 @@ Status Election::check_still_leading(const Database& database) {
   }
   if (!isolated_since_) isolated_since_ = asked;
   if (io::now() - *isolated_since_ < longest_isolation) return {};
-  last_poll_ = Code::unavailable;
-  return error(Code::unavailable, "neither etcd nor a majority of the storage nodes can be reached");
+  last_poll_ = error(Code::unavailable, "neither etcd nor a majority of the storage nodes can be reached");
+  return last_poll_;
 }
 
 // The roster may be incomplete while nodes are registering, and the setting may be out of date after

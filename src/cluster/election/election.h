@@ -83,7 +83,7 @@ class Election {
   bool has_watched_throughout_ = false;  // Most keepers have answered each poll since they had a writer.
   std::optional<Epoch> vacant_epoch_;
   std::optional<io::Instant> isolated_since_;
-  Code last_poll_ = Code::ok;
+  Status last_poll_;
   std::optional<ChangeOfRole> change_;  // Since the last poll.
   size_t handovers_under_way_ = 0;
   bool believes_any_keepers_ = false;
