@@ -13,7 +13,7 @@ import pytest
 
 from harness import SPILLWAY, eventually
 from harness.machines import DATABASE, ETCD, Machines, create_cluster
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 
 pytestmark = needs_root
 
@@ -101,6 +101,13 @@ def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, bits):
     machines.sql("SELECT 1")
     machines.operate("release-page", "--page", quarantined_page(machines), "--accept-loss")
     assert machines.sql(f"SELECT tag, body = '{NEW}' FROM doc WHERE id = 1") == [("the revision 4 of it", True)]
+
+
+@known_bug("a release from a damaged cache")
+def test_a_release_does_not_keep_damage_beside_an_update_in_silence(machines):
+    update_after_a_flip(machines, TWO_BITS, ", body = 'new'", tag="tag")
+    release = machines.operate("release-page", "--page", quarantined_page(machines), check=False)
+    assert release.returncode == 1 or machines.sql("SELECT tag FROM doc WHERE id = 1") == [("the revision 2 of it",)]
 
 
 def test_no_store_serves_a_mix_of_an_update_and_bytes_that_the_primary_did_not_have(machines):
