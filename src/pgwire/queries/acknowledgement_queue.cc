@@ -1,61 +1,74 @@
 #include "pgwire/queries/acknowledgement_queue.h"
 
-#include "base/check.h"
+#include "base/preload.h"
 #include "io/tasks/task.h"
-#include "pgwire/queries/responder.h"
+#include "pgwire/queries/deferred_answers.h"
 
 namespace spillway::pgwire {
 
 void AcknowledgementQueue::run(Database& database) {
   Transaction waiter(database, Confirmation::deferred);
   LogPosition durable{};
-  // Unbounded: it waits for work, until it is cancelled.
-  while (has_entries_.wait_until(io::no_deadline, [this] { return !waiting_.empty(); }).ok() &&
-         !io::is_cancelled()) {
-    if (waiting_.first()->position_ <= durable) {
-      send_first();
-      continue;
+  while (!io::is_cancelled()) {
+    if (io::recent_time() >= retry_at_) {
+      retry_at_ = io::no_deadline;
+      while (Entry* const entry = delayed_.first()) {
+        remove(*entry);
+        add(*entry);
+      }
     }
-    waiter.depend_on(waiting_.first()->position_);
-    if (waiter.confirm().ok()) {
-      durable = waiter.durable_position();
-      continue;
-    }
-    while (Entry* const entry = waiting_.first()) {  // AQ2.
-      waiting_.erase(*entry);
-      entry->state_ = Entry::State::left_over;
+    if (waiting_.empty()) {
+      has_entries_.wait_until(retry_at_, [this] { return !waiting_.empty(); }).ignore();
+    } else if (waiting_.first()->position_ <= durable) {
+      if (!send_first()) durable = {};  // The lease has run out, and the next wait is for that.
+    } else {
+      waiter.depend_on(waiting_.first()->position_);
+      if (waiter.confirm().ok()) {
+        durable = waiter.durable_position();
+        continue;
+      }
+      while (Entry* const entry = waiting_.first()) delay(*entry);
     }
   }
 }
 
-void AcknowledgementQueue::add(Entry& entry, LogPosition position) {
-  CHECK(std::exchange(entry.state_, Entry::State::waiting) == Entry::State::unused);
-  entry.position_ = position;
+void AcknowledgementQueue::add(Entry& entry) {
+  if (entry.list_ != nullptr) return;
+  entry.position_ = entry.answers_.awaited_position();
+  entry.list_ = &waiting_;
   if (waiting_.empty()) has_entries_.notify();
   waiting_.push_back(entry);
 }
 
-bool AcknowledgementQueue::take_back(Entry& entry) {
-  // The session's confirmation has had to wait after all, as when the lease has just run out.
-  while (entry.state_ == Entry::State::sending) [[unlikely]] {
-    // Unbounded: that wait has a deadline, and is cancelled when this task is.
-    if (!has_sent_.wait(io::no_deadline).ok()) io::yield();
-  }
-  if (entry.state_ == Entry::State::waiting) waiting_.erase(entry);
-  return std::exchange(entry.state_, Entry::State::unused) == Entry::State::sent;
+void AcknowledgementQueue::remove(Entry& entry) {
+  if (entry.list_ != nullptr) std::exchange(entry.list_, nullptr)->erase(entry);
 }
 
-// The next entry's state loads while the kernel sends for this one.
-void AcknowledgementQueue::send_first() {
+void AcknowledgementQueue::delay(Entry& entry) {
+  remove(entry);
+  entry.list_ = &delayed_;
+  delayed_.push_back(entry);
+  retry_at_ = std::min(retry_at_, io::after(between_retries));
+}
+
+// False if its first answer could not be confirmed. The next entry's state loads while the kernel sends.
+bool AcknowledgementQueue::send_first() {
   Entry& entry = *waiting_.first();
-  waiting_.erase(entry);
+  const LogPosition awaited = entry.position_;
+  remove(entry);
   if (const Entry* next = waiting_.first()) {
-    next->responder_.preload_for_sending();
-    if (next->next != nullptr) preload(next->next, sizeof(Entry) + sizeof(Responder));
+    next->answers_.preload_for_sending();
+    if (next->next != nullptr) preload(next->next, sizeof(DeferredAnswers));
   }
-  entry.state_ = Entry::State::sending;
-  entry.state_ = entry.responder_.try_to_acknowledge() ? Entry::State::sent : Entry::State::left_over;
-  has_sent_.notify();
+  DeferredAnswers& answers = entry.answers_;
+  answers.send_confirmed();
+  if (answers.has_backlog()) {
+    delay(entry);
+  } else if (!answers.empty()) {
+    add(entry);
+    return entry.position_ != awaited;
+  }
+  return true;
 }
 
 }  // namespace spillway::pgwire

@@ -1,10 +1,11 @@
-// AcknowledgementQueue sends the replies to the commits of one worker's connections. A connection that waited
-// for the log itself would keep its borrowed stack meanwhile, and come back to it cold. Instead it leaves its
-// replies here, and waits for its client's next request at once. One task waits for the log on behalf of all.
-//   AQ1. That wait only says when to try. Each session still confirms its own replies (O1 in responder.h).
-//   AQ2. The queue waits for no client and reports no failure. Whatever it has not sent, the connection sends
-//        or refuses in the usual way when it next wakes, which is after `patience` at the latest.
-//   AQ3. A connection changes neither its session nor its replies between add() and take_back().
+// AcknowledgementQueue sends the deferred answers of one worker's connections. A connection that waited for the
+// log itself could not run its next request, would keep its borrowed stack meanwhile, and would come back to it
+// cold. Instead it leaves its answers here. One task waits for the log on behalf of all.
+//   AQ1. That wait only says when to try. Each session still confirms its own answers (O1 in responder.h).
+//   AQ2. The queue waits for no client and reports no failure. What it has not sent, the connection sends or
+//        refuses when it next ends a request or wakes, which an idle one does after `patience` at the latest.
+//   AQ3. Until then the queue keeps trying. The connection's next request may be waiting for a lock that its
+//        client releases only once it has the earlier answer.
 #pragma once
 
 #include "base/latch.h"
@@ -14,7 +15,7 @@
 
 namespace spillway::pgwire {
 
-class Responder;
+class DeferredAnswers;
 
 class alignas(cache_line_bytes) AcknowledgementQueue {
  public:
@@ -22,34 +23,33 @@ class alignas(cache_line_bytes) AcknowledgementQueue {
 
   class Entry : public io::ListLinks<Entry> {
    public:
-    explicit Entry(Responder& responder) : responder_(responder) {}
-
-    // From add() until take_back().
-    bool is_handed_over() const { return state_ != State::unused; }
+    explicit Entry(DeferredAnswers& answers) : answers_(answers) {}
 
    private:
     friend class AcknowledgementQueue;
-    enum class State : uint8_t { unused, waiting, sending, sent, left_over };
 
-    Responder& responder_;
+    DeferredAnswers& answers_;
     LogPosition position_{};
-    State state_ = State::unused;
+    io::IntrusiveList<Entry>* list_ = nullptr;
   };
 
   // The queue's own task. It returns once that is cancelled.
   void run(Database& database);
 
-  // `position` is how far the log must be durable.
-  void add(Entry& entry, LogPosition position);
-  // False if the replies are still the connection's to send, or a part of them.
-  [[nodiscard]] bool take_back(Entry& entry);
+  // For an entry that has got answers. It does nothing if the entry is here already.
+  void add(Entry& entry);
+  static void remove(Entry& entry);
 
  private:
-  void send_first();
+  static constexpr io::Duration between_retries = std::chrono::milliseconds(100);
+
+  bool send_first();
+  void delay(Entry& entry);
 
   io::IntrusiveList<Entry> waiting_;
+  io::IntrusiveList<Entry> delayed_;  // AQ3. The log is away, or the socket is full.
+  io::Deadline retry_at_ = io::no_deadline;
   io::Signal has_entries_;
-  io::Signal has_sent_;
 };
 
 }  // namespace spillway::pgwire

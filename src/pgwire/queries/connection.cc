@@ -21,8 +21,7 @@ Connection::Connection(Transport& transport, AcknowledgementQueue& acknowledgeme
     : transport_(transport),
       key_(key),
       settings_(std::move(settings)),
-      acknowledgements_(acknowledgements),
-      responder_(transport, settings_),
+      responder_(transport, acknowledgements, settings_),
       session_(engine, responder_, settings_, key.backend_id, &transport),
       prepared_(session_.profiles()),
       extended_(session_, prepared_, responder_),
@@ -36,6 +35,7 @@ void Connection::greet() {
 }
 
 void Connection::note_arrival() {
+  responder_.deferred().set_awaits_client(false);
   prefetcher_.note_arrival();
   session_.note_arrival();
 }
@@ -45,13 +45,12 @@ bool Connection::serve_request() {
     if (!skipping_to_sync_ && run_pipeline()) continue;
     const std::optional<Message> message = transport_.inbox().take();
     if (!message) {
-      session_.become_idle();
+      await_client();
       return false;
     }
     has_left_ = message->type == 'X';
     if (has_left_) return false;
     const bool has_ended_request = handle(*message);
-    if (is_acknowledging()) return false;
     // A pipeline may be long, and many of its messages pass no other point.
     io::preemption_point(steps_of_a_message).ignore();
     if (has_ended_request) return true;
@@ -79,19 +78,38 @@ void Connection::note_silence() {
   }
 }
 
-void Connection::finish_acknowledging() {
-  if (!acknowledgements_.take_back(acknowledgement_)) responder_.finish_acknowledging();
+void Connection::await_client() {
+  // The client may be waiting for the error before it sends its Sync.
+  if (sql::Failure refusal = skipping_to_sync_ ? responder_.flush() : nullptr)
+    responder_.send_error(std::move(refusal));
+  DeferredAnswers& deferred = responder_.deferred();
+  deferred.set_awaits_client(true);
+  // Without a commit, a timeout or a cancel request ends the wait, and only this task notices those. And a
+  // client's time to be idle would have to count from a moment that the connection sleeps through.
+  const auto must_wait = [&] {
+    return !session_.has_unconfirmed_commit() || patience().count() != 0 || session_.is_listening();
+  };
+  if (deferred.has_backlog() || (!deferred.empty() && must_wait())) send_answers();
+  session_.await_client();
+  deferred.empty() ? session_.show_idle() : session_.activity().show_wait(sql::WaitEvent::log);
+}
+
+void Connection::send_answers() {
+  sql::Failure refusal = responder_.send_deferred();
+  if (!refusal || responder_.has_ended()) return;
+  is_amid_request_ ? skip_to_sync(std::move(refusal)) : responder_.disown();
 }
 
 void Connection::say_farewell() {
-  if (has_left_) return;
-  session_.fail();  // Lets go of its locks before a write that may block.
-  responder_.send_farewell();
+  session_.fail();                                    // Lets go of its locks before a write that may block.
+  if (has_left_) responder_.send_deferred().reset();  // It may still be reading.
+  if (responder_.has_ended()) responder_.send_farewell();
 }
 
 // They are a quarter of what an idle connection holds.
 void Connection::release_buffers() {
   prepared_.release_buffers();
+  responder_.deferred().release_buffers();
   session_.release_buffers();
   if (MemoryAccount* account = MemoryContext::current().account) account->settle();
 }
@@ -119,6 +137,7 @@ bool Connection::run_pipeline() {
     PipelineRunner runner(prepared_, fetched.empty() ? unread : fetched);
     if (!runner.has_taken_all()) prefetcher_.keep_ahead(unread);
     if (runner.is_empty()) return false;
+    is_amid_request_ = true;
     if (prefetcher_.fetched_part_of(unread).empty()) runner.fetch(session_);
     failed = runner.run(session_, responder_, transport_.inbox());
   }
@@ -158,6 +177,7 @@ void Connection::skip_to_sync(sql::Failure failed) {
 }
 
 sql::Failure Connection::step_of_extended_query(const Message& message) {
+  is_amid_request_ |= std::string_view("BDEPC").find(message.type) != std::string_view::npos;
   switch (message.type) {
     case 'B':
       return extended_.bind(message.body);
@@ -208,17 +228,9 @@ void Connection::finish_request(sql::Failure failed) {
   // These two come before the wait for the log, while their memory is still in the processor's cache.
   prepared_.close_ended_portals();
   transport_.inbox().shrink();
-  if (!hand_over_acknowledgement()) responder_.send_ready();
-}
-
-// A client's time to be idle would have to count from a moment that the connection sleeps through.
-bool Connection::hand_over_acknowledgement() {
-  if (!transport_.inbox().unread().empty() || settings_.idle_session_timeout().count() != 0) return false;
-  if (session_.is_listening()) return false;
-  const std::optional<LogPosition> position = responder_.prepare_acknowledgement();
-  if (!position) return false;
-  acknowledgements_.add(acknowledgement_, *position);
-  return true;
+  is_amid_request_ = false;
+  responder_.end_request();
+  if (responder_.deferred().is_full()) send_answers();
 }
 
 }  // namespace spillway::pgwire

@@ -36,9 +36,9 @@ class Connection {
   // It has been silent for so long.
   void note_silence();
   void send_notifications() { responder_.send_notifications(); }
-  // While this is true, nothing but the next method may change the connection (AQ3).
-  bool is_acknowledging() const { return acknowledgement_.is_handed_over(); }
-  void finish_acknowledging();
+  // While this is true, the client may be silent only until send_answers() is due (AQ2).
+  bool has_deferred_answers() const { return !responder_.deferred().empty(); }
+  void send_answers();
 
   void end(sql::Failure reason) { responder_.end(std::move(reason)); }
   bool has_ended() const { return has_left_ || responder_.has_ended(); }
@@ -58,18 +58,17 @@ class Connection {
   sql::Failure step_of_extended_query(const Message& message);
   void simple_query(Bytes body);
   void finish_request(sql::Failure failed);
-  bool hand_over_acknowledgement();
+  void await_client();
 
   Transport& transport_;
   const CancelKey key_;
   sql::Settings settings_;
-  AcknowledgementQueue& acknowledgements_;
-  AcknowledgementQueue::Entry acknowledgement_{responder_};  // It is preloaded together with what follows it.
   Responder responder_;
   sql::Session session_;
   Prepared prepared_;  // They belong to the session, and must go first.
   ExtendedQuery extended_;
   PipelinePrefetcher prefetcher_;
+  bool is_amid_request_ = false;  // Some of its messages have been handled.
   bool skipping_to_sync_ = false;
   bool has_left_ = false;
   std::string query_text_;

@@ -65,8 +65,8 @@ void ConnectionLoop::become_idle() {
 Status ConnectionLoop::receive() {
   const std::chrono::milliseconds patience = connection_.patience();
   const bool begins_transaction = session_.status() == sql::TransactionStatus::idle;
-  const io::Deadline deadline = connection_.is_acknowledging()
-                                    ? io::recent_time() + AcknowledgementQueue::patience
+  awaits_log_ = connection_.has_deferred_answers();
+  const io::Deadline deadline = awaits_log_             ? io::recent_time() + AcknowledgementQueue::patience
                                 : patience.count() == 0 ? io::no_deadline
                                                         : io::after(patience);
   RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline) : deadline));
@@ -119,8 +119,6 @@ bool ConnectionLoop::has_given_up() {
 }
 
 void ConnectionLoop::note_arrival(const Status& received) {
-  const bool was_acknowledging = connection_.is_acknowledging();
-  if (was_acknowledging) connection_.finish_acknowledging();
   if (session_.activity().is_terminated()) [[unlikely]] {
     connection_.end(std::make_unique<sql::SqlError>(session_.activity().termination_error()));
   } else if (received.ok()) {
@@ -133,8 +131,8 @@ void ConnectionLoop::note_arrival(const Status& received) {
     connection_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     connection_.end(link_failure(received));
-  } else if (was_acknowledging) {
-    return;  // The deadline was that of AQ2.
+  } else if (awaits_log_) {
+    connection_.send_answers();  // The deadline was that of AQ2.
   } else if (listens_until_ && io::now() < *listens_until_) {
     connection_.send_notifications();
   } else {

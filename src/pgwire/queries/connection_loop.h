@@ -34,6 +34,7 @@ class ConnectionLoop {
   std::optional<Turnstile::Pass> pass_;
   std::optional<io::UnitOfWork> work_;  // All that has arrived in one piece.
   std::optional<io::Deadline> listens_until_;
+  bool awaits_log_ = false;  // Answers were deferred when it began to wait for its client.
   MemoryReservation own_stack_;
   MemoryReservation headroom_;  // What it has been promised, and has yet to use.
 };

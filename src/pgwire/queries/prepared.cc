@@ -73,9 +73,11 @@ void Prepared::deallocate_all() {
   if (!named().empty()) profiles_.change([](sql::SessionProfile& next) { next.parsed = {}; });
 }
 
-void Prepared::note_replies_sent() {
-  closings_.clear();
-  release_if_large(closings_);
+void Prepared::note_replies_sent(Mark mark) {
+  const size_t count = static_cast<size_t>(mark) - settled_closings_;
+  settled_closings_ += count;
+  closings_.erase(closings_.begin(), closings_.begin() + static_cast<ptrdiff_t>(count));
+  if (closings_.empty()) release_if_large(closings_);
 }
 
 void Prepared::release_buffers() {
@@ -96,7 +98,7 @@ void Prepared::note_refusal() {
     unannounced_.push_back(std::move(closing.name));
     if (unannounced_.size() > most_unannounced) remove(std::string(unannounced_.front()));
   }
-  closings_.clear();
+  note_replies_sent(mark());
 }
 
 BoundPortal* Prepared::portal(std::string_view name) {

@@ -23,6 +23,8 @@ struct BoundPortal {
 
 class Prepared {
  public:
+  enum class Mark : size_t {};
+
   static constexpr size_t max_names = 10'000;
 
   explicit Prepared(sql::ProfileHistory& profiles) : profiles_(profiles) {}
@@ -46,7 +48,9 @@ class Prepared {
   bool deallocate(std::string_view name);
   void deallocate_all();
 
-  void note_replies_sent();
+  Mark mark() const { return Mark{settled_closings_ + closings_.size()}; }
+  // Those that had been written at the mark have left.
+  void note_replies_sent(Mark mark);
   // Once the session has gone back to the profile that its client has heard of.
   // If the reply to its Parse is dropped, some drivers prepare a statement again, some use it all the same,
   // and some forget it. So the latest of these stay, but give way to another of the same name.
@@ -92,7 +96,8 @@ class Prepared {
   std::unique_ptr<BoundPortal> unnamed_portal_;  // It stays, so that its buffers are used again.
   bool has_used_unnamed_portal_ = false;         // Since it was last closed. Otherwise it is left to go cold.
   std::vector<Closing> closings_;                // Since the last replies. The client may never hear of them.
-  std::set<std::string> closed_unheard_;         // The client may go on using these names.
+  size_t settled_closings_ = 0;
+  std::set<std::string> closed_unheard_;  // The client may go on using these names.
   std::vector<std::string> unannounced_;  // Those of statements_ that are not in the profile, oldest first.
 };
 

@@ -22,6 +22,10 @@ bool leaves_commit_in_doubt(const sql::SqlError& error) {
   return error.state == sqlstate::transaction_resolution_unknown && !error.raised_code;
 }
 
+bool ends_session(const sql::SqlError& error) {
+  return error.state == sqlstate::admin_shutdown && !error.raised_code;
+}
+
 bool is_refusal(const sql::SqlError& error) { return error.state.code.starts_with("53"); }
 
 // Any other error may tell of a row, a table or a lock. That a statement was told to stop tells of none.
@@ -36,7 +40,7 @@ sql::Failure Responder::flush(Moment moment, Transport::Listener listen) {
   if (has_ended()) return std::make_unique<sql::SqlError>(*farewell_);
   if (replies_.bytes().empty()) return nullptr;
   if (sql::Failure refusal = confirm()) return refusal;
-  prepared_->note_replies_sent();
+  prepared_->note_replies_sent(prepared_->mark());
   if (moment == Moment::end_of_round_trip) {
     session_->become_idle();  // AC3.
   } else {
@@ -54,23 +58,44 @@ sql::Failure Responder::flush(Moment moment, Transport::Listener listen) {
 }
 
 sql::Failure Responder::confirm() {
-  const Dependency dependency = std::exchange(dependency_, Dependency::none);
+  if (sql::Failure refusal = confirm_deferred()) return refusal;
   last_completion_.reset();
-  if (!refusal_) refusal_ = session_->confirm(dependency);
-  if (!refusal_) [[likely]] {
-    return nullptr;
+  refusal_ = session_->confirm(std::exchange(dependency_, Dependency::none));
+  return refusal_ ? drop_replies() : nullptr;
+}
+
+sql::Failure Responder::confirm_deferred() {
+  if (refusal_) return drop_replies();
+  if (deferred_.empty()) return nullptr;
+  refusal_ = deferred_.confirm_all();
+  if (!refusal_) return nullptr;
+  if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
+  if (leaves_commit_in_doubt(*refusal_) || ends_session(*refusal_))
+    end(std::make_unique<sql::SqlError>(*refusal_));
+  if (has_ended()) {
+    deferred_.drop_all();  // The farewell speaks of them all.
+  } else {
+    const DeferredAnswers::Losses losses = deferred_.refuse_all(*refusal_, client_encoding());
+    if (losses.settings) forget_reported_settings();
+    untold_refusal_ = losses.block ? std::make_unique<sql::SqlError>(*refusal_) : nullptr;
   }
+  return drop_replies();
+}
+
+sql::Failure Responder::drop_replies() {
   replies_.clear();
+  dependency_ = Dependency::none;
+  last_completion_.reset();
   if (leaves_commit_in_doubt(*refusal_)) farewell_ = std::make_unique<sql::SqlError>(*refusal_);
   return std::make_unique<sql::SqlError>(*refusal_);
 }
 
 void Responder::send_error(sql::Failure error) {
   // The second attempt reports a refusal. That depends on nothing, so it is not refused in turn.
-  while (error) error = try_to_send(std::move(error));
+  while (error) error = try_to_send(std::move(error), /*may_defer=*/true);
 }
 
-sql::Failure Responder::try_to_send(sql::Failure error) {
+sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
   if (leaves_commit_in_doubt(*error)) {
     replies_.clear();
     farewell_ = std::move(error);
@@ -78,7 +103,7 @@ sql::Failure Responder::try_to_send(sql::Failure error) {
   }
   // What failed because the server is standing down has a misleading error of its own.
   if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
-  if (has_ended() || (error->state == sqlstate::admin_shutdown && !error->raised_code)) {
+  if (has_ended() || ends_session(*error)) {
     end(std::move(error));
     return nullptr;
   }
@@ -87,17 +112,30 @@ sql::Failure Responder::try_to_send(sql::Failure error) {
     end(refusal_ ? std::make_unique<sql::SqlError>(*refusal_) : std::move(error));  // O5.
     return nullptr;
   }
+  if (sql::Failure untold = std::move(untold_refusal_);
+      untold && error->state == sqlstate::in_failed_sql_transaction)
+    error = std::move(untold);
   const Dependency dependency = refusal_ ? Dependency::none : dependency_of(*error);
   if (refusal_) {
     CHECK(replies_.bytes().empty());  // O4.
     error = std::move(refusal_);
-    session_->disown_unconfirmed();  // O2.
-    prepared_->note_refusal();
+    disown();
   } else {
     session_->fail();
   }
   reply(dependency).report(Severity::error, *error, settings_.client_encoding());
-  return flush();
+  // After a refusal the next request may wait seconds for its own.
+  const bool defers = may_defer && session_->has_unconfirmed_commit() && !deferred_.empty() &&
+                      !is_refusal(*error) && !is_full();
+  return defers ? nullptr : flush();
+}
+
+// O2.
+void Responder::disown() {
+  refusal_.reset();
+  session_->disown_unconfirmed();
+  prepared_->note_refusal();
+  session_->profiles().note_answer();
 }
 
 void Responder::send_commit_error(sql::Failure error) {
@@ -108,59 +146,43 @@ void Responder::send_commit_error(sql::Failure error) {
   }
   if (is_refusal(*error)) return end(std::move(error));
   // A 40001 here is PostgreSQL's answer too, but it may be refused in turn.
-  if (sql::Failure refusal = try_to_send(std::move(error))) end(std::move(refusal));
+  if (sql::Failure refusal = try_to_send(std::move(error), /*may_defer=*/false)) end(std::move(refusal));
 }
 
 void Responder::send_ready() {
   const bool notifies = session_->may_have_notifications() && write_notifications();
-  const bool settings_changed = settings_.version() != reported_version_;
-  if (settings_changed) report_settings();
+  const bool reports_settings = report_settings();
   reply(Dependency::none).ready_for_query(session_->status());
   if (sql::Failure refusal = flush(Moment::end_of_round_trip)) {
     if (notifies) return end(std::move(refusal));  // They were dropped with the rest (NO3).
-    if (settings_changed) {                        // Their report was dropped with the rest.
-      reported_values_.clear();
-      reported_version_ = 0;
-    }
+    if (reports_settings) forget_reported_settings();
     send_error(std::move(refusal));
     if (!has_ended()) send_ready();
   }
   replies_.shrink();
 }
 
-std::optional<LogPosition> Responder::prepare_acknowledgement() {
-  constexpr size_t most_bytes = 4 * KiB;  // More might not fit the socket's buffer.
-  if (settings_.version() != reported_version_ || replies_.bytes().size() > most_bytes) return std::nullopt;
-  const std::optional<LogPosition> position = session_->position_of_unconfirmed_commit();
-  if (!position) return std::nullopt;
-  reply(Dependency::log).ready_for_query(session_->status());
-  replies_.shrink();
-  session_->activity().show_wait(sql::WaitEvent::log);
-  return position;
+void Responder::end_request() {
+  if (untold_refusal_ && session_->status() != sql::TransactionStatus::failed) untold_refusal_.reset();
+  const bool awaits_client = transport_.inbox().unread().empty();
+  const bool is_alone = awaits_client && deferred_.empty() && !session_->has_unconfirmed_commit();
+  if (is_alone || refusal_ || !session_->can_defer_answer() || session_->may_have_notifications())
+    return send_ready();
+
+  const bool reports_settings = report_settings();
+  reply(Dependency::none).ready_for_query(session_->status());
+  last_completion_.reset();
+  deferred_.set_awaits_client(awaits_client);
+  deferred_.add(std::exchange(dependency_, Dependency::none), reports_settings);
 }
 
-void Responder::preload_for_sending() const {
-  preload(&transport_, 3 * cache_line_bytes);
-  preload_object(*prepared_);
-  session_->preload_for_confirm();
-}
-
-bool Responder::try_to_acknowledge() { return confirm_acknowledgement() && transport_.try_to_send_replies(); }
-
-void Responder::finish_acknowledging() {
-  if (has_ended() || !confirm_acknowledgement()) return;
-  if (const Status sent = transport_.send_replies(); !sent.ok()) end(link_failure(sent));
-}
-
-// After it has succeeded, another call waits for nothing. If it fails, the commit is in doubt (O2).
-bool Responder::confirm_acknowledgement() {
-  if (sql::Failure refusal = confirm()) {
-    end(std::move(refusal));
-    return false;
-  }
-  prepared_->note_replies_sent();
-  session_->become_idle();  // AC3.
-  return true;
+sql::Failure Responder::send_deferred() {
+  sql::Failure refusal = confirm_deferred();
+  if (!transport_.has_backlog() || has_ended()) return refusal;
+  session_->activity().show_wait(sql::WaitEvent::client_write);
+  if (const Status sent = transport_.send_backlog(); !sent.ok()) end(link_failure(sent));
+  session_->activity().show_wait(sql::WaitEvent::none);
+  return refusal;
 }
 
 void Responder::send_notifications() {
@@ -184,7 +206,11 @@ bool Responder::write_notifications() {
   return !due->empty();
 }
 
-void Responder::report_settings() {
+bool Responder::report_settings() {
+  if (settings_.version() == reported_version_) [[likely]] {
+    return false;
+  }
+  const size_t bytes_before = replies_.bytes().size();
   session_->activity().show_settings();
   size_t index = 0;
   for (const sql::Parameter& parameter : sql::all_parameters()) {
@@ -197,6 +223,13 @@ void Responder::report_settings() {
     }
   }
   reported_version_ = settings_.version();
+  return replies_.bytes().size() > bytes_before;
+}
+
+// Their report has been dropped.
+void Responder::forget_reported_settings() {
+  reported_values_.clear();
+  reported_version_ = 0;
 }
 
 void Responder::end(sql::Failure reason) {
@@ -207,7 +240,7 @@ void Responder::end(sql::Failure reason) {
 // take the farewell for the answer to those.
 void Responder::send_farewell() {
   if (is_amid_message_) return;
-  if (!replies_.bytes().empty()) confirm();
+  (replies_.bytes().empty() ? confirm_deferred() : confirm()).reset();
   reply(Dependency::none).report(Severity::fatal, *farewell_, settings_.client_encoding());
   transport_.send_replies().ignore();
 }

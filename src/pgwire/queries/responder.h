@@ -12,12 +12,15 @@
 //       again, and it takes the place of any other error. No state lets a reply pass unconfirmed.
 //   O5. A DISCARD ALL that is refused or stopped ends the connection. PgBouncer would ignore an error, and
 //       give the former client's search path and temporary tables to the next.
+//   O6. The replies to a finished request may wait in DeferredAnswers. If those are refused, so is the request
+//       that is running. If any of them has committed, the connection ends instead.
 #pragma once
 
 #include <algorithm>
 #include <vector>
 
 #include "base/units.h"
+#include "pgwire/queries/deferred_answers.h"
 #include "pgwire/queries/prepared.h"
 #include "pgwire/wire/transport.h"
 #include "sql/session/session.h"
@@ -35,12 +38,16 @@ class Responder final : public sql::Client {
  public:
   enum class Moment : uint8_t { within_statement, midway, end_of_round_trip };
 
-  Responder(Transport& transport, const sql::Settings& settings)
-      : transport_(transport), replies_(transport.replies()), settings_(settings) {}
+  Responder(Transport& transport, AcknowledgementQueue& queue, const sql::Settings& settings)
+      : transport_(transport),
+        deferred_(transport, queue),
+        replies_(transport.replies()),
+        settings_(settings) {}
   // Before any other call. A session cannot be made without its client.
   void attach(sql::Session& session, Prepared& prepared) {
     session_ = &session;
     prepared_ = &prepared;
+    deferred_.attach(session, prepared);
   }
 
   // Says how to spell the rows that follow. `formats` must last as long as they do.
@@ -58,18 +65,20 @@ class Responder final : public sql::Client {
 
   // Sends the replies so far. The caller passes a failure on to send_error().
   [[nodiscard]] sql::Failure flush(Moment moment = Moment::midway, Transport::Listener listen = {});
+  // Behind a commit that is not confirmed, the error stays with the other replies, until they are flushed.
   void send_error(sql::Failure error);
   // For a Sync whose commit has failed (O3).
   void send_commit_error(sql::Failure error);
   // Ends a round trip: reports the settings that changed, and the transaction's status.
   void send_ready();
-  // In place of that, if the round trip ends with a commit: it writes the reply, sends nothing, and says how
-  // far the log must be durable. finish_acknowledging() must follow, unless try_to_acknowledge() succeeds.
-  std::optional<LogPosition> prepare_acknowledgement();
-  void preload_for_sending() const;
-  // From any task of the session's worker. It does not wait for the client.
-  bool try_to_acknowledge();
-  void finish_acknowledging();
+  // The same, but it leaves the answer among the deferred ones if that spares a wait or a message.
+  void end_request();
+  DeferredAnswers& deferred() { return deferred_; }
+  const DeferredAnswers& deferred() const { return deferred_; }
+  // Waits until those have left. After a refusal, the caller passes that on to send_error() if another request
+  // has begun, and otherwise calls disown().
+  [[nodiscard]] sql::Failure send_deferred();
+  void disown();
   // Those that are due, if the session is between transactions.
   void send_notifications();
 
@@ -106,17 +115,21 @@ class Responder final : public sql::Client {
   };
 
   sql::Failure confirm();
-  bool confirm_acknowledgement();
-  sql::Failure try_to_send(sql::Failure error);
+  sql::Failure confirm_deferred();
+  sql::Failure drop_replies();
+  sql::Failure try_to_send(sql::Failure error, bool may_defer);
   void await_copy_data(io::Duration patience);
   void flush_or_throw(Transport::Listener listen = {});
   void flush_stream(absl::FunctionRef<void(Bytes)> take);
   void take_stream_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take);
-  void report_settings();
+  // True if it has written any.
+  bool report_settings();
+  void forget_reported_settings();
   bool write_notifications();
   [[noreturn]] void end_and_throw(sql::Failure reason);
 
   Transport& transport_;
+  DeferredAnswers deferred_;
   Replies& replies_;
   sql::Session* session_ = nullptr;
   const sql::Settings& settings_;
@@ -125,7 +138,8 @@ class Responder final : public sql::Client {
   std::vector<sql::Type> row_types_;
   const Formats* row_formats_ = nullptr;
 
-  sql::Failure refusal_;  // O4.
+  sql::Failure refusal_;         // O4.
+  sql::Failure untold_refusal_;  // It has failed the open block, and takes the place of the first 25P02.
   // These are about the replies that have not been sent.
   sql::Dependency dependency_ = sql::Dependency::none;
   std::optional<ByteRange> last_completion_;

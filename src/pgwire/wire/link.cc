@@ -11,13 +11,29 @@ void Link::renew_buffers() {
   Replies(replies()).swap(replies());
 }
 
+void Link::post(Bytes bytes) {
+  if (is_broken()) return;
+  if (backlog_) bytes = backlog_->append(bytes);
+  const bool is_socket_free = !write_ || (write_->is_done && write_->outcome.ok());
+  const bool is_sent = is_socket_free && socket().try_write(bytes);
+  backlog_ = is_sent ? nullptr : std::make_unique<std::string>(bytes);
+}
+
+Status Link::send_backlog() {
+  if (write_) finish_write();
+  if (const std::unique_ptr<std::string> backlog = std::move(backlog_)) write(*backlog);
+  return write_failure_;
+}
+
 Status Link::send_replies_interruptibly(Listener listen) {
   RETURN_IF_ERROR(await_write(listen));
   if (is_broken()) return send_replies();
+  if (const std::unique_ptr<std::string> backlog = std::move(backlog_)) replies().prepend(*backlog);
   write_ = std::make_unique<Write>(workers_);
   replies().swap(write_->replies);
   write_->task.spawn([this, &write = *write_] {
     write.outcome = socket().write(write.replies.bytes(), io::after(options_.stall_timeout));
+    write.is_done = true;
   });
   RETURN_IF_ERROR(await_write(listen));
   return write_failure_;

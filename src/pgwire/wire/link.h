@@ -52,22 +52,16 @@ class Link final : public Transport {
   }
 
   Status send_replies() override {
-    if (write_) [[unlikely]] {
-      finish_write();
+    if (write_ || backlog_) [[unlikely]] {
+      send_backlog().ignore();
     }
-    if (write_failure_.ok()) {
-      write_failure_ = socket().write(replies().bytes(), io::after(options_.stall_timeout));
-    }
+    write(replies().bytes());
     replies().clear();
     return write_failure_;
   }
-  bool try_to_send_replies() override {
-    if (write_ || is_broken()) return false;
-    Bytes unsent = replies().bytes();
-    const bool is_sent = socket().try_write(unsent);
-    replies().keep_last(unsent.size());
-    return is_sent;
-  }
+  void post(Bytes bytes) override;
+  bool has_backlog() const override { return backlog_ != nullptr; }
+  Status send_backlog() override;
   Status send_replies_interruptibly(Listener listen) override;
   bool is_broken() const override { return !write_failure_.ok(); }
 
@@ -80,9 +74,13 @@ class Link final : public Transport {
 
     Replies replies;
     Status outcome;
+    bool is_done = false;
     io::TaskGroup task;
   };
 
+  void write(Bytes bytes) {
+    if (!is_broken()) write_failure_ = socket().write(bytes, io::after(options_.stall_timeout));
+  }
   Status await_write(Listener listen);
   void finish_write();
 
@@ -91,6 +89,7 @@ class Link final : public Transport {
   bool is_encrypted_ = false;
   const ServerOptions& options_;
   Status write_failure_;
+  std::unique_ptr<std::string> backlog_;  // It may be empty, if the rest lies in the socket's own buffer.
   std::unique_ptr<Write> write_;
 };
 

@@ -37,10 +37,14 @@ struct CancelKey {
 
 class Replies {
  public:
+  static constexpr size_t ready_for_query_bytes = 6;  // The status is the last of them.
+
   Bytes bytes() const { return buffer_; }
   void preload() const { preload_buffer(buffer_); }
   void clear() { buffer_.clear(); }
   void swap(Replies& other) noexcept { buffer_.swap(other.buffer_); }
+  void append(Bytes messages) { buffer_ += messages; }
+  void prepend(Bytes messages) { buffer_.insert(0, messages); }
   void keep_last(size_t bytes) { buffer_.erase(0, buffer_.size() - bytes); }
   void cut_back_to(size_t bytes) { buffer_.resize(bytes); }
   // For a client that may now be idle for long.

@@ -25,8 +25,11 @@ class Transport : public sql::Peer {
 
   // Once a session exists, only its Responder may call these (W1).
   virtual Status send_replies() = 0;
-  // The same without waiting. If it returns false, send_replies() has to do the rest.
-  virtual bool try_to_send_replies() = 0;
+  // Sends these bytes, after any backlog, without waiting. What does not fit becomes the backlog, and leaves
+  // before any replies. Any task may call it, unless another is waiting in one of the methods that send.
+  virtual void post(Bytes bytes) = 0;
+  virtual bool has_backlog() const = 0;
+  virtual Status send_backlog() = 0;
   // As send_replies(), from within a statement, which must heed its timeout even if the client has stopped
   // reading. After an interrupt it is not broken: the write goes on, and later ones wait for it.
   // While it waits, it calls `listen` every so often.

@@ -31,6 +31,7 @@ class AuditedChanges {
   void note_failure(size_t place, SqlState state);
   void roll_back_to(Mark count);
   void end(TransactionEnd how);
+  bool awaits_confirmation() const { return !unconfirmed_.empty(); }
   void confirm();
 
  private:

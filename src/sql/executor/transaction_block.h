@@ -183,7 +183,11 @@ class TransactionBlock {
   SealedChanges& sealed_changes() { return sealed_changes_; }
   // Once its commits are confirmed, and before the client hears of them (SE5 in seal.h).
   Status note_confirmed();
-  bool awaits_witnesses() const { return awaits_witnesses_; }
+  // Whether that has anything to do.
+  bool awaits_confirmation() const {
+    return awaits_witnesses_ || has_unconfirmed_channel_change_ ||
+           (sharing_ && sharing_->audited.awaits_confirmation());
+  }
   // A NOTIFY, LISTEN or UNLISTEN has committed. The log may know nothing of it, but no refusal can take it
   // back.
   bool has_unconfirmed_channel_change() const { return has_unconfirmed_channel_change_; }

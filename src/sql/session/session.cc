@@ -15,6 +15,7 @@
 #include "sql/system/system.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
+#include "txn/api/receipts.h"
 
 namespace spillway::sql {
 namespace {
@@ -414,23 +415,52 @@ Failure Session::confirm(Dependency of_replies) {
   Status confirmed = state_->transaction.confirm_interruptibly();
   if (confirmed.ok()) confirmed = state_->block.note_confirmed();
   state_->activity.show_wait(WaitEvent::none);
-  if (!confirmed.ok()) state_->block.note_refusal();
-  if (!confirmed.ok() && has_changed_channels && !confirmed.is(Code::outcome_unknown))
-    confirmed = error(Code::outcome_unknown, "a NOTIFY, LISTEN or UNLISTEN may have taken effect: {}",
-                      confirmed.message());
-  if (confirmed.is(Code::cancelled) && state_->activity.is_terminated()) {
-    return std::make_unique<SqlError>(state_->activity.termination_error());
-  }
-  if (!confirmed.ok()) return std::make_unique<SqlError>(to_sql_error(confirmed));
+  if (!confirmed.ok()) return refuse(confirmed);
   note_answer();
   return nullptr;
 }
 
-std::optional<LogPosition> Session::position_of_unconfirmed_commit() const {
-  if (is_in_transaction() || !state_->transaction.has_unconfirmed_commit() ||
-      state_->block.awaits_witnesses())
-    return std::nullopt;
-  return state_->transaction.visible_position();
+Failure Session::refuse(Status reason) {
+  state_->block.note_refusal();
+  if (state_->block.has_unconfirmed_channel_change() && !reason.is(Code::outcome_unknown))
+    reason = error(Code::outcome_unknown, "a NOTIFY, LISTEN or UNLISTEN may have taken effect: {}",
+                   reason.message());
+  if (reason.is(Code::cancelled) && state_->activity.is_terminated())
+    return std::make_unique<SqlError>(state_->activity.termination_error());
+  return std::make_unique<SqlError>(to_sql_error(reason));
+}
+
+bool Session::has_unconfirmed_commit() const { return state_->transaction.has_unconfirmed_commit(); }
+
+// A standby never waits for the log. A replication command may tell of positions that the session has not seen.
+bool Session::can_defer_answer() const {
+  const TransactionBlock& block = state_->block;
+  return !state_->standby && !replication_ && !block.awaits_confirmation() && !block.has_unanswered_reset();
+}
+
+DeferredAnswer Session::defer_answer(Dependency of_replies) {
+  CHECK(can_defer_answer() && !state_->block.is_refused());
+  DeferredAnswer answer{txn::take_receipt(state_->transaction), state_->profiles.end_request()};
+  if (of_replies == Dependency::none && !answer.has_commit()) answer.receipt.reset();
+  return answer;
+}
+
+bool Session::try_to_confirm(DeferredAnswer& answer) {
+  if (answer.receipt && !txn::try_to_confirm(state_->transaction, *answer.receipt)) return false;
+  state_->profiles.note_answer(std::move(answer.profile));
+  return true;
+}
+
+Failure Session::confirm(DeferredAnswer& answer) {
+  if (answer.receipt) {
+    state_->activity.show_wait(WaitEvent::log);
+    state_->activity.note_pause();
+    const Status confirmed = txn::confirm(state_->transaction, *answer.receipt);
+    state_->activity.show_wait(WaitEvent::none);
+    if (!confirmed.ok()) return refuse(confirmed);
+  }
+  state_->profiles.note_answer(std::move(answer.profile));
+  return nullptr;
 }
 
 void Session::cancel() { state_->activity.cancel(); }
@@ -453,8 +483,16 @@ void Session::note_arrival() {
 }
 
 void Session::become_idle() {
+  await_client();
+  show_idle();
+}
+
+void Session::await_client() {
   if (state_->standby) state_->standby->become_idle();
   if (state_->block.is_open()) state_->transaction.note_idle();
+}
+
+void Session::show_idle() {
   state_->activity.become_idle(state_->block.has_failed() ? ActivityState::idle_in_failed_transaction
                                : state_->block.is_open()  ? ActivityState::idle_in_transaction
                                                           : ActivityState::idle);

@@ -32,6 +32,7 @@
 #include "sql/state/notifications.h"
 #include "sql/state/session_profile.h"
 #include "sql/types/error.h"
+#include "txn/engine/receipt.h"
 
 namespace spillway::sql {
 
@@ -67,6 +68,14 @@ class Portal {
   std::shared_ptr<Statement> statement_;
   std::shared_ptr<const Plan> write_plan_;  // As of the Bind. A query has its own in its Run.
   std::unique_ptr<Portals::Member> member_;
+};
+
+// What the answer to a finished request waits for, and what is settled once it may leave.
+struct DeferredAnswer {
+  bool has_commit() const { return receipt && receipt->has_commit(); }
+
+  std::optional<txn::Receipt> receipt;  // None if it depends on nothing.
+  ProfileHistory::Pointer profile;      // Null if the request has not changed it.
 };
 
 class Session {
@@ -139,9 +148,16 @@ class Session {
   // ClientFailure. After a failure, nothing may run before disown_unconfirmed(). Any reply that follows a
   // commit acknowledges it, so that is confirmed whatever the replies depend on.
   [[nodiscard]] Failure confirm(Dependency of_replies = Dependency::log);
-  // How far the log must be durable for that to succeed at once. Nothing unless the session has just
-  // committed, is in no transaction, and has nothing else to wait for.
-  std::optional<LogPosition> position_of_unconfirmed_commit() const;
+  bool has_unconfirmed_commit() const;
+  // In place of confirm(), at the end of a request, so that the next one can run. That is not possible if the
+  // request has done something that only confirm() can settle, such as a NOTIFY or a revocation.
+  bool can_defer_answer() const;
+  DeferredAnswer defer_answer(Dependency of_replies);
+  // Those are confirmed in their order, and before the next confirm(). The first never waits, and any task of
+  // the session's worker may call it. A failure of the second is that of all that are unanswered, the running
+  // request included. It is 08007 if any of them has committed.
+  [[nodiscard]] bool try_to_confirm(DeferredAnswer& answer);
+  [[nodiscard]] Failure confirm(DeferredAnswer& answer);
 
   // Ends the request that is under way: a query, or the messages up to a sync(). Between requests it does
   // nothing.
@@ -161,6 +177,9 @@ class Session {
 
   // Tells other sessions that this one now waits for its client.
   void become_idle();
+  // The same in two steps, if answers are waiting: now, and from any task of its worker once they have left.
+  void await_client();
+  void show_idle();
   // Frees the buffers that would make its next transaction cheaper.
   void release_buffers();
   Activity& activity();
@@ -187,6 +206,7 @@ class Session {
   // For Bind and Execute, either of which may wait.
   void begin_step_of(const Statement& statement);
   void note_answer();
+  Failure refuse(Status reason);
   void charge_fetch_to(const Plan& plan);
   const Plan& plan_and_lock(Statement& statement);
   const Plan& plan_to_run(const Portal& portal);

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "spillway/locks.h"
@@ -41,7 +42,7 @@ struct SessionProfile {
 };
 
 // A session's present profile, and the one of which its client has heard. When the log cannot confirm a
-// reply, the session goes back to the latter.
+// reply, the session goes back to the latter. Each request whose answer waits keeps the one that it left.
 class ProfileHistory {
  public:
   using Pointer = std::shared_ptr<const SessionProfile>;
@@ -55,14 +56,23 @@ class ProfileHistory {
     auto next = std::make_shared<SessionProfile>(*present_);
     edit(*next);
     present_ = std::move(next);
+    is_changed_ = true;
   }
+  // For a request whose answer waits. Null if it has changed nothing.
+  Pointer end_request() { return std::exchange(is_changed_, false) ? present_ : nullptr; }
+  void note_answer(Pointer left_by_request) {
+    if (left_by_request) answered_ = std::move(left_by_request);
+  }
+  // All requests are answered.
   void note_answer() {
+    is_changed_ = false;
     if (answered_ != present_) answered_ = present_;
   }
 
  private:
   Pointer present_ = std::make_shared<const SessionProfile>();
   Pointer answered_ = present_;
+  bool is_changed_ = false;  // By the present request.
 };
 
 }  // namespace spillway::sql

@@ -16,6 +16,9 @@ struct Housekeeping {
 
   // For an object that only writes, and concludes nothing from its locks.
   static void never_observe(Transaction& transaction);
+
+  // For the other parts of this folder.
+  static Session& session_of(Transaction& transaction) { return *transaction.session_; }
 };
 
 }  // namespace spillway::txn

@@ -70,22 +70,23 @@ void Gate::disown_unconfirmed() {
   observed_ = no_lsn;
 }
 
-io::Deadline Gate::take_deadline(io::Instant now) {
-  const io::Instant asked_at = std::min(std::exchange(unanswered_since_, std::nullopt).value_or(now), now);
-  const io::Instant waiting_since = std::clamp(engine_.tail().away_since(), asked_at, now);  // G4.
+io::Deadline Gate::take_deadline(io::Instant asked_at, io::Instant now) {
+  const io::Instant waiting_since =
+      std::clamp(engine_.tail().away_since(), std::min(asked_at, now), now);  // G4.
   return std::min(waiting_since + patience,
                   now + (std::exchange(is_impatient_, false) ? patience_after_refusal : patience));
 }
 
 Status Gate::confirm(const Interrupt* interrupt) {
   const Status status = confirm_once(has_unconfirmed_commit() ? nullptr : interrupt);  // G2.
-  return has_commit_in_doubt_ && !status.is(Code::outcome_unknown) ? commit_in_doubt(status) : status;
+  if (status.ok() || status.is(Code::outcome_unknown)) return status;
+  return has_unconfirmed_commit() ? commit_in_doubt(status) : status;
 }
 
-Status Gate::await(Lsn seen, const Interrupt* interrupt) {
+Status Gate::await(const Receipt& receipt, const Interrupt* interrupt) {
   const io::Instant now = io::recent_time();
-  const io::Deadline deadline = take_deadline(now);
-  const auto wait = [&](io::Deadline until) { return engine_.tail().confirm(seen, until); };
+  const io::Deadline deadline = take_deadline(receipt.asked_at, now);
+  const auto wait = [&](io::Deadline until) { return engine_.tail().confirm(receipt.seen, until); };
   for (io::Deadline until = now;;) {
     until = interrupt == nullptr ? deadline : std::min(deadline, until + between_looks_at_interrupt);
     // An automatic one may be a part of somebody's statement, as when nextval stores its counter.
@@ -106,20 +107,51 @@ Status Gate::confirm_once(const Interrupt* interrupt) {
       return error(Code::conflict,
                    "the primary lost touch with this standby, and has freed pages of the snapshot");
   }
-  const Lsn seen = dependency_or(engine_.tail().durable());
-  const Lsn ended = observed();
-  const Status status = await(seen, interrupt);
-  const std::optional<io::Instant> had_commit = std::exchange(unconfirmed_commit_begun_at_, std::nullopt);
+  const Receipt receipt = take_receipt();
+  const Status status = await(receipt, interrupt);
   if (status.ok()) [[likely]] {
-    CHECK(seen <= engine_.tail().durable());                // R5.
-    if (ended > seen) engine_.raise_snapshot_floor(ended);  // G8.
-    if (had_commit)
-      engine_.counters().commit_time.record(std::max(io::recent_time(), *had_commit) - *had_commit);
+    note_confirmed(receipt);
     has_commit_in_doubt_ = false;
     return {};
   }
-  has_commit_in_doubt_ |= had_commit.has_value();
-  return had_commit ? commit_in_doubt(status) : status;
+  if (!receipt.has_commit()) return status;
+  --receipts_with_commits_;
+  has_commit_in_doubt_ = true;
+  return commit_in_doubt(status);
+}
+
+Receipt Gate::take_receipt() {
+  if (unconfirmed_commit_begun_at_) ++receipts_with_commits_;
+  return {.seen = dependency_or(engine_.tail().durable()),
+          .observed = observed(),
+          .asked_at = std::exchange(unanswered_since_, std::nullopt).value_or(io::recent_time()),
+          .commit_begun_at = std::exchange(unconfirmed_commit_begun_at_, std::nullopt)};
+}
+
+bool Gate::try_to_confirm(const Receipt& receipt) {
+  CHECK(slot_ == nullptr);  // G7.
+  const log::Tail& tail = engine_.tail();
+  // As Tail::confirm(), which would wait.
+  if (receipt.seen > tail.durable() || tail.lease_expiry() <= io::now() || !tail.failure().ok()) return false;
+  note_confirmed(receipt);
+  return true;
+}
+
+Status Gate::confirm(const Receipt& receipt, const Interrupt& interrupt) {
+  CHECK(slot_ == nullptr);                                                                // G7.
+  const Status status = await(receipt, has_unconfirmed_commit() ? nullptr : &interrupt);  // G2.
+  if (!status.ok()) return has_unconfirmed_commit() ? commit_in_doubt(status) : status;
+  note_confirmed(receipt);
+  return {};
+}
+
+void Gate::note_confirmed(const Receipt& receipt) {
+  CHECK(receipt.seen <= engine_.tail().durable());                                      // R5.
+  if (receipt.observed > receipt.seen) engine_.raise_snapshot_floor(receipt.observed);  // G8.
+  if (const std::optional<io::Instant> begun_at = receipt.commit_begun_at) {
+    --receipts_with_commits_;
+    engine_.counters().commit_time.record(std::max(io::recent_time(), *begun_at) - *begun_at);
+  }
 }
 
 }  // namespace spillway::txn

@@ -19,6 +19,9 @@
 //       all commits that have their place in the log. The session's own snapshots include those at once, and
 //       confirm() raises the engine's snapshot floor to them before it lets anything out. Nobody waits for
 //       that, except a reader who then meets a change that is not durable (journal/snapshot-floor.md).
+//   G9. A confirmation may be put off with a receipt. It then waits only for what had been seen by then. A
+//       commit counts as unconfirmed until its own receipt is confirmed, so G2 also holds for the refusal of
+//       an earlier one.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -32,6 +35,7 @@
 #include "spillway/transaction.h"
 #include "txn/common/interrupt.h"
 #include "txn/engine/engine.h"
+#include "txn/engine/receipt.h"
 
 namespace spillway::txn {
 
@@ -105,13 +109,19 @@ class Gate {
     is_observing_ = false;            // It lies behind all that was observed, and confirm() waits for it.
     if (!unconfirmed_commit_begun_at_) unconfirmed_commit_begun_at_ = begun_at;
   }
-  bool has_unconfirmed_commit() const { return unconfirmed_commit_begun_at_ || has_commit_in_doubt_; }
+  bool has_unconfirmed_commit() const {
+    return unconfirmed_commit_begun_at_ || receipts_with_commits_ > 0 || has_commit_in_doubt_;
+  }
   // The client has waited for the log once already, and should not have to wait as long again.
   void note_refused_commit() { is_impatient_ = true; }
 
   // Until it succeeds, it keeps saying that an unconfirmed commit is in doubt. A long wait for anything
   // else ends with the interrupt's error, if one is given.
   Status confirm(const Interrupt* interrupt = nullptr);
+  // G9.
+  Receipt take_receipt();
+  bool try_to_confirm(const Receipt& receipt);
+  Status confirm(const Receipt& receipt, const Interrupt& interrupt);
 
   // For a call that has learned all that it will tell, and has only its change left to make, which cannot
   // fail. It may make it only if this succeeds (X3). Either way, its pass() then waits no more.
@@ -129,11 +139,12 @@ class Gate {
   }
 
  private:
-  io::Deadline take_deadline(io::Instant now);
+  io::Deadline take_deadline(io::Instant asked_at, io::Instant now);
   // Only the first failure speaks of a commit, since a later call's own fate is known.
   Status confirm_once(const Interrupt* interrupt = nullptr);
   Lsn observed() const { return is_observing_ ? engine_.tail().end() : observed_; }
-  Status await(Lsn seen, const Interrupt* interrupt);
+  Status await(const Receipt& receipt, const Interrupt* interrupt);
+  void note_confirmed(const Receipt& receipt);
 
   Engine& engine_;
   const bool is_automatic_;
@@ -148,6 +159,7 @@ class Gate {
   absl::InlinedVector<const Tree*, 4> trees_;
   std::optional<io::Instant> unconfirmed_commit_begun_at_;
   std::optional<io::Instant> unanswered_since_;
+  uint32_t receipts_with_commits_ = 0;
   bool is_impatient_ = false;
   bool has_passed_early_ = false;
   bool has_commit_in_doubt_ = false;
