@@ -18,16 +18,17 @@ constexpr RootId root{first_page + 7};
 constexpr double merchants = 3'000'000;
 constexpr uint64_t accounts_per_leaf = 36;
 constexpr size_t account_bytes = 410;
-constexpr uint32_t payments_per_leaf = 168;
-constexpr size_t payment_bytes = 72;
+constexpr size_t room_in_a_leaf = 15'800;
+constexpr size_t key_and_slot_bytes = 22;
+constexpr size_t most_row_bytes = 2000;
 constexpr size_t noise_bytes = 16 * KiB;
 
 }  // namespace
 
-PaymentRedo::PaymentRedo(uint64_t first_leaf, uint64_t leaf_count)
-    : first_leaf_(first_leaf), leaves_(leaf_count), random_(first_leaf + 1) {
-  CHECK(leaf_count >= 8);
-  while (noise_.size() < noise_bytes + account_bytes) noise_ += bytes_of(random_.next());
+PaymentRedo::PaymentRedo(uint64_t first_leaf, uint64_t leaf_count, size_t row_bytes)
+    : first_leaf_(first_leaf), row_bytes_(row_bytes), rows_per_leaf_(room_in_a_leaf / (row_bytes + key_and_slot_bytes)), leaves_(leaf_count), random_(first_leaf + 1) {
+  CHECK(leaf_count >= 8 && row_bytes <= most_row_bytes);
+  while (noise_.size() < noise_bytes + most_row_bytes) noise_ += bytes_of(random_.next());
 }
 
 PageId PaymentRedo::page_of(uint64_t leaf) const {
@@ -50,7 +51,7 @@ PaymentRedo::Payment PaymentRedo::draw() {
 bool PaymentRedo::try_to_pay(const Payment& payment) {
   if (std::ranges::any_of(payment, [this](uint64_t leaf) { return leaves_[leaf].is_unplaced; })) return false;
   const auto [merchant, wallet, row] = payment;
-  if (leaves_[row].count >= payments_per_leaf) {
+  if (leaves_[row].count >= rows_per_leaf_) {
     format(row);  // That is as much log as a split.
     return false;
   }
@@ -58,7 +59,7 @@ bool PaymentRedo::try_to_pay(const Payment& payment) {
   update(wallet);
   begin_change(row);
   const std::array<uint64_t, 2> key{random_.next(), ++serial_};
-  builder_.insert(bytes_of(key), noise(key[0], payment_bytes));
+  builder_.insert(bytes_of(key), noise(key[0], row_bytes_));
   finish_group();
   return true;
 }
@@ -74,10 +75,10 @@ void PaymentRedo::format(uint64_t leaf) {
   } else {
     // At first they are unevenly full, or all would split at once.
     const bool is_split = leaves_[leaf].count > 0;
-    leaves_[leaf].count = payments_per_leaf / 2 + (is_split ? 0 : random_.below(payments_per_leaf / 2));
+    leaves_[leaf].count = rows_per_leaf_ / 2 + (is_split ? 0 : random_.below(rows_per_leaf_ / 2));
     for (uint64_t row = 0; row < leaves_[leaf].count; ++row) {
-      const std::array<uint64_t, 2> key{big_endian(row << 56), 0};
-      builder_.add_entry({bytes_of(key), noise(random_.next(), payment_bytes)});
+      const std::array<uint64_t, 2> key{big_endian(row << 52), 0};
+      builder_.add_entry({bytes_of(key), noise(random_.next(), row_bytes_)});
     }
   }
   finish_group();

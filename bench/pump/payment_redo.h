@@ -1,5 +1,5 @@
 // PaymentRedo makes up the redo of payments, for leaves that belong to no tree. A payment updates a merchant,
-// drawn by Zipf's law, and a wallet, and inserts a row at random. The rows are of the yardstick's sizes.
+// drawn by Zipf's law, and a wallet, and inserts a row at random. The accounts are of the yardstick's size.
 // It keeps no page, since each row follows from the number of changes to its leaf. The redo is sound all the
 // same: stores and memory nodes apply it, and its proofs hold.
 #pragma once
@@ -20,7 +20,7 @@ class PaymentRedo {
   using Payment = std::array<uint64_t, 3>;  // The leaves of its merchant, its wallet and its new row.
 
   // It owns so many of the pump's leaves from `first_leaf` on, and numbers them from zero.
-  PaymentRedo(uint64_t first_leaf, uint64_t leaf_count);
+  PaymentRedo(uint64_t first_leaf, uint64_t leaf_count, size_t row_bytes);
 
   uint64_t leaf_count() const { return leaves_.size(); }
   PageId page_of(uint64_t leaf) const;
@@ -50,6 +50,8 @@ class PaymentRedo {
   void finish_group();
 
   const uint64_t first_leaf_;
+  const size_t row_bytes_;
+  const uint32_t rows_per_leaf_;
   std::vector<Leaf> leaves_;
   io::Random random_;
   std::string noise_;

@@ -28,7 +28,7 @@ class Writer {
       : tail_(engine.tail()),
         directory_(engine.pool().state()->directory),
         file_(file),
-        redo_(number * (file.pages / file.writers), file.pages / file.writers) {}
+        redo_(number * (file.pages / file.writers), file.pages / file.writers, file.row_bytes) {}
 
   Status run() {
     while (file_.is_started == 0) RETURN_IF_ERROR(io::sleep_for(10ms));

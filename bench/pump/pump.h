@@ -12,8 +12,9 @@ namespace spillway::bench {
 
 // The content of a file that both the pump and bench/pump/run have mapped.
 struct PumpFile {
-  // The script writes these. The first two are set before the cluster starts.
+  // The script writes these. The first three are set before the cluster starts.
   std::atomic<uint64_t> pages;
+  std::atomic<uint64_t> row_bytes;  // Of the row that a payment inserts.
   std::atomic<uint64_t> writers;  // Each has a worker and its share of the pages.
   std::atomic<uint64_t> is_started;
   std::atomic<uint64_t> payments_per_second;
