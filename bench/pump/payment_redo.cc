@@ -26,7 +26,11 @@ constexpr size_t noise_bytes = 16 * KiB;
 }  // namespace
 
 PaymentRedo::PaymentRedo(uint64_t first_leaf, uint64_t leaf_count, size_t row_bytes)
-    : first_leaf_(first_leaf), row_bytes_(row_bytes), rows_per_leaf_(room_in_a_leaf / (row_bytes + key_and_slot_bytes)), leaves_(leaf_count), random_(first_leaf + 1) {
+    : first_leaf_(first_leaf),
+      row_bytes_(row_bytes),
+      rows_per_leaf_(room_in_a_leaf / (row_bytes + key_and_slot_bytes)),
+      leaves_(leaf_count),
+      random_(first_leaf + 1) {
   CHECK(leaf_count >= 8 && row_bytes <= most_row_bytes);
   while (noise_.size() < noise_bytes + most_row_bytes) noise_ += bytes_of(random_.next());
 }

@@ -15,7 +15,7 @@ struct PumpFile {
   // The script writes these. The first three are set before the cluster starts.
   std::atomic<uint64_t> pages;
   std::atomic<uint64_t> row_bytes;  // Of the row that a payment inserts.
-  std::atomic<uint64_t> writers;  // Each has a worker and its share of the pages.
+  std::atomic<uint64_t> writers;    // Each has a worker and its share of the pages.
   std::atomic<uint64_t> is_started;
   std::atomic<uint64_t> payments_per_second;
   // The pump writes these.

@@ -136,6 +136,7 @@ io::RealOptions options_for(const NodeProcess& process, const io::Credentials& c
   const bool is_database = process.self.kind == cluster::NodeKind::database;
   if (is_database) {
     options.has_reserved_worker = true;  // For the log's writer.
+    options.has_offload_workers = true;
     options.watchdog_limit = watchdog_limit;
     options.standby_cores = process.standby_cores;
   }

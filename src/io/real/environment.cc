@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <fstream>
+#include <set>
 
 #include "base/check.h"
 #include "io/real/disk.h"
@@ -43,6 +44,13 @@ Seat seat_of(size_t thread, const RealOptions& options) {
   return {.cores = {options.worker_cores[thread]}, .longest_spin = options.longest_spin};
 }
 
+// They are seldom all busy, so they get no core of their own, and take whichever of the process's is idle.
+Seat offload_seat(const RealOptions& options) {
+  std::set<Cores::value_type> cores(options.standby_cores.begin(), options.standby_cores.end());
+  for (const auto core : available_cores()) cores.insert(core);
+  return {.cores = {cores.begin(), cores.end()}};
+}
+
 }  // namespace
 
 RealEnvironment::RealEnvironment(const RealOptions& options)
@@ -51,8 +59,10 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
                                            : make_tcp_network(*this, options.zone_distance)),
       disk_(make_file_system_disk(RealEnvironment::random())),
       worker_count_(options.workers),
+      has_reserved_worker_(options.has_reserved_worker),
       standby_cores_(options.standby_cores) {
   CHECK(options.workers > 0);
+  CHECK(options.has_reserved_worker || !options.has_offload_workers);
   allow_many_open_files();
   for (size_t index = 0; index < worker_count_; ++index) {
     threads_.push_back(std::make_unique<WorkerThread>(
@@ -61,6 +71,10 @@ RealEnvironment::RealEnvironment(const RealOptions& options)
   if (options.has_reserved_worker) {
     threads_.push_back(std::make_unique<WorkerThread>(*this, reserved_worker_index, "reserved",
                                                       seat_of(worker_count_, options)));
+  }
+  for (size_t number = 0; options.has_offload_workers && number < offload_worker_count; ++number) {
+    threads_.push_back(std::make_unique<WorkerThread>(
+        *this, offload_worker_index(number), fmt::format("offload-{}", number), offload_seat(options)));
   }
   set_standing_by(true);
   if (options.watchdog_limit == Duration::zero()) return;
@@ -106,8 +120,11 @@ ProcessFigures RealEnvironment::process() const {
 
 Worker& RealEnvironment::worker(size_t index) { return threads_[index]->worker(); }
 
-Worker& RealEnvironment::reserved_worker() {
-  return worker(threads_.size() > worker_count_ ? worker_count_ : 0);
+Worker& RealEnvironment::reserved_worker() { return worker(has_reserved_worker_ ? worker_count_ : 0); }
+
+Worker& RealEnvironment::offload_worker(size_t number) {
+  const size_t thread = worker_count_ + 1 + number;
+  return thread < threads_.size() ? worker(thread) : reserved_worker();
 }
 
 void RealEnvironment::halt(const Status& reason) {

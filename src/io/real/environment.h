@@ -12,6 +12,7 @@
 #include "io/environment.h"
 #include "io/real/cores.h"
 #include "io/real/network.h"
+#include "io/tasks/offload_workers.h"
 #include "io/tasks/run_task.h"
 
 namespace spillway::io {
@@ -25,6 +26,10 @@ struct RealOptions {
   // speed: with one worker, the CPU time for a commit rose from 43 to 62 us. So it is off. Turn it on in a
   // process that writes the log beside others' work, as a database node does (journal/interrupts.md).
   bool has_reserved_worker = false;
+  // Four threads beyond the reserved worker, which sleep until the log is fast. They gain that it can be
+  // faster than one thread sends it; journal/log-threads.md has the figures. They are off because most
+  // processes have no such work. Turn them on where the log goes to keepers, as in a database node.
+  bool has_offload_workers = false;
   // One for each worker to keep to, and then one for the reserved worker. The kernel moves those
   // without a core about.
   Cores worker_cores;
@@ -48,7 +53,7 @@ struct RealOptions {
   Credentials credentials;
 };
 
-class RealEnvironment final : public Environment {
+class RealEnvironment final : public Environment, public OffloadWorkers {
  public:
   explicit RealEnvironment(const RealOptions& options = {});
   ~RealEnvironment() override;
@@ -69,6 +74,7 @@ class RealEnvironment final : public Environment {
   size_t worker_count() const override { return worker_count_; }
   Worker& worker(size_t index) override;
   Worker& reserved_worker() override;
+  Worker& offload_worker(size_t number) override;
   void halt(const Status& reason) override;
 
  private:
@@ -76,8 +82,9 @@ class RealEnvironment final : public Environment {
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
   const size_t worker_count_;
+  const bool has_reserved_worker_;
   const Cores standby_cores_;
-  std::vector<std::unique_ptr<WorkerThread>> threads_;  // That of the reserved worker comes last.
+  std::vector<std::unique_ptr<WorkerThread>> threads_;  // The workers', the reserved one, the offload ones.
   std::unique_ptr<Watchdog> watchdog_;
 };
 

@@ -3,9 +3,22 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "io/tasks/offload_workers.h"
 #include "io/tasks/worker.h"
 
 namespace spillway::io {
+namespace {
+
+Worker& worker_at(WorkerSet& workers, size_t index) {
+  if (index == reserved_worker_index) return workers.reserved_worker();
+  if (const size_t number = offload_worker_index(0) - index; number < offload_worker_count) {
+    auto* const offload = dynamic_cast<OffloadWorkers*>(&workers);
+    return offload != nullptr ? offload->offload_worker(number) : workers.reserved_worker();
+  }
+  return workers.worker(index % workers.worker_count());
+}
+
+}  // namespace
 
 bool in_task() { return Worker::current() != nullptr && Worker::current()->running() != nullptr; }
 
@@ -41,8 +54,7 @@ void TaskGroup::spawn(TaskFunction function, StackSize stack) {
 }
 
 void TaskGroup::spawn_on(size_t worker, TaskFunction function, StackSize stack) {
-  Worker& home = worker == reserved_worker_index ? workers_.reserved_worker()
-                                                 : workers_.worker(worker % workers_.worker_count());
+  Worker& home = worker_at(workers_, worker);
   Task& task = *new Task(*this, home, std::move(function), stack);  // Its worker deletes it.
   {
     const std::lock_guard lock(latch_);

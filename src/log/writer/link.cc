@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "io/channel/handshake.h"
+#include "io/channel/offloaded_socket.h"
 #include "io/epoch_ceiling.h"
 #include "log/groups.h"
 #include "log/wire.h"
@@ -15,8 +17,11 @@ constexpr size_t group_piece_bytes = 256 * KiB;
 
 }  // namespace
 
-Link::Link(const Context& context, io::Address keeper)
-    : context_(context), keeper_(std::move(keeper)), tasks_(context.environment) {
+Link::Link(const Context& context, io::Address keeper, size_t sending_worker)
+    : context_(context),
+      keeper_(std::move(keeper)),
+      sending_worker_(sending_worker),
+      tasks_(context.environment) {
   tasks_.spawn([this] { run(); });
   tasks_.spawn([this] { relay_while_needed(); });
 }
@@ -39,9 +44,12 @@ void Link::run() {
 
 Status Link::converse() {
   const WriterOptions& options = context_.options;
-  ASSIGN_OR_RETURN(connection_.channel,
-                   io::Channel::connect(context_.environment, keeper_, options.cluster, io::Service::log,
-                                        io::after(options.timing.silence), channel_limits));
+  io::Environment& environment = context_.environment;
+  ASSIGN_OR_RETURN(std::unique_ptr<io::Socket> socket,
+                   io::call_service(environment, keeper_, options.cluster, io::Service::log,
+                                    io::after(options.timing.silence)));
+  socket = io::offload_large_writes(std::move(socket), environment, sending_worker_);  // L7.
+  connection_.channel = std::make_unique<io::Channel>(environment, std::move(socket), channel_limits);
   send_elected();
   for (;;) {
     ASSIGN_OR_RETURN(const io::Message message,

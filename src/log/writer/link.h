@@ -6,6 +6,7 @@
 //   L5. While commits wait for a keeper that gets nothing from its peers, the log is brought from them to it.
 //       If they have freed that log, it is told to skip it, as it would if it could ask them itself (M4).
 //   L6. It keeps the queue before the keeper short enough for the lease: see FlightWindow.
+//   L7. It lives on the writer's worker. Only the encrypting and sending of large batches is left to another.
 #pragma once
 
 #include <functional>
@@ -36,7 +37,7 @@ class Link {
     std::function<void(const io::Address&)> on_other_history;
   };
 
-  Link(const Context& context, io::Address keeper);
+  Link(const Context& context, io::Address keeper, size_t sending_worker);
 
   // Sends the log that has been released, and whatever else the keeper must hear at once.
   void ship();
@@ -83,6 +84,7 @@ class Link {
 
   const Context& context_;
   const io::Address keeper_;
+  const size_t sending_worker_;
   Connection connection_;
   BacklogPace backlog_pace_;
   bool is_lost_ = false;

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "io/tasks/offload_workers.h"
 #include "log/groups.h"
 
 namespace spillway::log {
@@ -316,7 +317,9 @@ void Replicator::ship() {
 void Replicator::match_links_to_members() {
   const Members members = tracker_.membership().everyone();
   for (const io::Address& member : members) {
-    if (!links_.contains(member)) links_.emplace(member, std::make_unique<Link>(link_context_, member));
+    if (links_.contains(member)) continue;
+    links_.emplace(member,
+                   std::make_unique<Link>(link_context_, member, io::sending_worker_index(links_made_++)));
   }
   // Destroying a link suspends, so it must be out of the map by then.
   const auto former =

@@ -91,6 +91,7 @@ class Replicator {
 
   bool is_settled_ = false;
   bool is_record_away_ = false;
+  size_t links_made_ = 0;
   int heartbeats_with_former_member_ = 0;
   io::Instant narrowed_at_;          // The links' windows.
   std::set<io::Address> strangers_;  // The keepers that are of another history.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/tasks/offload_workers.h"
+
 namespace spillway::pool {
 namespace {
 
@@ -70,6 +72,7 @@ void DirectoryTrimmer::await_grace_period() {
   io::TaskGroup visits(environment_);
   for (size_t worker = 0; worker < environment_.worker_count(); ++worker) visits.spawn_on(worker, [] {});
   visits.spawn_on(io::reserved_worker_index, [] {});
+  visits.spawn_on(io::forwarding_worker_index, [] {});
   visits.join();
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/preload.h"
+#include "io/tasks/offload_workers.h"
+#include "io/tasks/run_task.h"
 #include "log/groups.h"
 
 namespace spillway::pool {
@@ -15,6 +17,8 @@ using memory::Holder;
 constexpr size_t bytes_per_step = 256 * KiB;
 constexpr size_t records_per_step = 512;
 constexpr size_t entries_preloaded = 12;
+// W6. Less costs the log's writer hardly more than waking another thread would.
+constexpr size_t least_offloaded_bytes = 128 * KiB;
 // Nobody waits for this task, so it lets work gather.
 constexpr io::Duration pause = 500us;
 
@@ -22,7 +26,8 @@ constexpr io::Duration pause = 500us;
 
 Forwarder::Forwarder(io::Environment& environment, Directory& directory, log::TailView& tail,
                      memory::RemoteTier& remote, Counters& counters)
-    : directory_(directory),
+    : workers_(environment),
+      directory_(directory),
       tail_(tail),
       remote_(remote),
       counters_(counters),
@@ -47,22 +52,34 @@ Status Forwarder::wait_for_lag(uint64_t most_bytes, io::Deadline deadline) const
 void Forwarder::follow_log() {
   // Unbounded: it waits for work.
   while (tail_.wait_durable(position() + 1, io::no_deadline).ok() && !io::is_cancelled()) {
-    const Lsn durable = tail_.durable();
-    if (!remote_.has_members()) position_.store(durable, std::memory_order_release);  // W4.
-    for (Lsn from = position(); from < durable; from = position()) {
-      if (!read_groups(from, durable)) {
-        // The log has overtaken us. The copies that this leaves stale will fail their checks.
-        counters_.unforwarded_bytes.add(durable - from);
-        position_.store(durable, std::memory_order_release);
-        break;
-      }
-      CHECK(from + groups_.size() <= durable);  // R1.
-      forward_groups(from);
-      position_.store(from + groups_.size(), std::memory_order_release);
-      io::yield();
+    if (lag_bytes() < least_offloaded_bytes) {
+      forward_durable();
+    } else {
+      io::run_task(workers_, io::forwarding_worker_index, [this] { forward_while_log_is_fast(); });
     }
-    if (tail_.durable() - position() < bytes_per_step) io::sleep_for(pause).ignore();
   }
+}
+
+void Forwarder::forward_while_log_is_fast() {
+  while (lag_bytes() >= least_offloaded_bytes && !io::is_cancelled()) forward_durable();
+}
+
+void Forwarder::forward_durable() {
+  const Lsn durable = tail_.durable();
+  if (!remote_.has_members()) position_.store(durable, std::memory_order_release);  // W4.
+  for (Lsn from = position(); from < durable; from = position()) {
+    if (!read_groups(from, durable)) {
+      // The log has overtaken us. The copies that this leaves stale will fail their checks.
+      counters_.unforwarded_bytes.add(durable - from);
+      position_.store(durable, std::memory_order_release);
+      break;
+    }
+    CHECK(from + groups_.size() <= durable);  // R1.
+    forward_groups(from);
+    position_.store(from + groups_.size(), std::memory_order_release);
+    io::yield();
+  }
+  if (tail_.durable() - position() < bytes_per_step) io::sleep_for(pause).ignore();
 }
 
 // False if they have left the Tail.

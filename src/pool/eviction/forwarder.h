@@ -7,6 +7,7 @@
 //   W3. It waits only for a node that is answering in time. For any other it drops the record (R4).
 //   W4. Without memory nodes it leaves the holders alone. On a standby they speak of the primary's nodes.
 //   W5. While a page moves between two nodes, both get its redo.
+//   W6. It takes little time from the log's writer, whose worker it shares. Any more it does on its own.
 #pragma once
 
 #include <atomic>
@@ -39,11 +40,14 @@ class Forwarder {
 
  private:
   void follow_log();
+  void forward_while_log_is_fast();
+  void forward_durable();
   bool read_groups(Lsn from, Lsn durable);
   void forward_groups(Lsn from);
   void forward(const page::Record& record);
   bool submit(memory::Holder holder, const memory::Operation& operation);
 
+  io::WorkerSet& workers_;
   Directory& directory_;
   log::TailView& tail_;
   memory::RemoteTier& remote_;
