@@ -47,6 +47,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What becomes of a page whose redo does not apply?](repair-by-rebuilding.md) | The primary builds its table or index anew, from the leaves that name that tree |
 | [Why were repairs and refills slower than the machines?](repair-at-full-speed.md) | Rests that no commit needed, two sources at a time, and the first touch of memory |
 | [How are pages spread over many nodes?](placement.md) | In 256 shards, whose holders are a record in the log |
+| [How does the log reach many stores, and a standby?](streaming-the-log.md) | As a stream from a thread of its own, in one pass for all that are behind |
 | [What if two stores are lost at once?](losing-two-stores.md) | Their shards are copied from the third holder, through room that the log keeps spare |
 | [When does a standby take over?](election-and-failover.md) | When the storage nodes no longer hear a writer |
 | [How do payments outlive the primary's zone?](warm-standby.md) | A standby follows the log, with a pool in its own zone |

@@ -11,9 +11,8 @@ constexpr io::Duration longest_search_for_tick = std::chrono::seconds(2);
 Result<LoggedTick> read_up_to_tick(storage::KeeperLink keeper, Lsn position) {
   for (const io::Deadline deadline = io::after(longest_search_for_tick); io::now() < deadline;) {
     ASSIGN_OR_RETURN(const storage::LogReply reply, keeper.fetch_log({position}, deadline));
-    ASSIGN_OR_RETURN(const size_t whole_bytes, log::checked_groups_size(reply.groups));
-    if (whole_bytes == 0) break;
-    for (Bytes groups = Bytes(reply.groups).substr(0, whole_bytes); !groups.empty();) {
+    if (reply.groups.empty()) break;
+    for (Bytes groups = reply.groups; !groups.empty();) {
       const Bytes group = groups.substr(0, log::first_group_size(groups));
       groups.remove_prefix(group.size());
       position += group.size();

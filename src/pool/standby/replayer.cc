@@ -16,7 +16,7 @@ constexpr size_t bytes_worth_sharing = 128 * KiB;
 constexpr size_t most_open_fetches = 512;
 constexpr size_t most_records_of_a_young_page = 16;
 constexpr size_t most_lanes = 8;
-// The same worker fetches the next batch of log, which takes several turns.
+// One of the workers also receives the next batch of log, which takes several turns.
 constexpr size_t bytes_between_yields = 16 * KiB;
 constexpr size_t entries_fetched_ahead = 8;
 // Any more would count as a shortage, in which protected pages give way (F2).
@@ -61,8 +61,7 @@ void Replayer::remove_observer() {
 }
 
 Status Replayer::replay_all(Bytes groups) {
-  ASSIGN_OR_RETURN(const size_t checked, log::checked_groups_size(groups));
-  if (checked != groups.size()) return error(Code::corrupt, "a keeper has sent part of a group");
+  CHECK(groups.empty() || log::first_group_size(groups) > 0);
   const size_t step_bytes = tail_.capacity_bytes() / 4;
   while (!groups.empty()) {
     const size_t size =

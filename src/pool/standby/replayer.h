@@ -35,7 +35,7 @@ class Replayer {
  public:
   Replayer(const Internals& pool, log::FollowedTail& tail);
 
-  // `groups` are durable, and begin at `from`, which is not beyond the tail's end. Those that it has applied
+  // `groups` are durable and checked, and begin at `from`, which is not beyond the tail's end. Those that it has applied
   // already are skipped. If it is cancelled, it stops between two of them. Any other failure is also the
   // tail's.
   Status replay(Lsn from, Bytes groups);

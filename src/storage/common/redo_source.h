@@ -20,7 +20,8 @@ struct RedoBatch {
   Lsn start{};
   Lsn end{};
   bool is_excerpt = false;
-  std::string bytes;  // Groups; in an excerpt, each record after its LSN.
+  bool has_more = false;  // The next batch is on its way already.
+  std::string bytes;      // Groups; in an excerpt, each record after its LSN.
 
   template <typename Visit>
   Status for_each_record(Visit visit) const {

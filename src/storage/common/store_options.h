@@ -34,7 +34,8 @@ struct StoreOptions {
   // If not zero, all stores together send no more pages a second than this, and each of them 3 ms late.
   uint64_t slow_pages_per_second = 0;
 
-  // The store's state lives on this worker. Runs are written on the next one.
+  // The store's state lives on this worker. Runs are written on the next one, and a keeper's node streams
+  // the log to others on the one after that.
   size_t first_worker = 1;
 
   // How often it tells the keepers on other nodes how far it has come.

@@ -12,27 +12,31 @@ namespace {
 constexpr uint64_t most_log_in_a_reply = 8 * MiB;
 // They take 6 MiB, and cover gigabytes of a load.
 constexpr size_t most_outlines = 64 * 1024;
+constexpr io::Duration longest_wait_for_turn = std::chrono::milliseconds(20);
+constexpr io::Duration time_between_reads = std::chrono::milliseconds(2);
+constexpr uint64_t old_log_divisor = 4;
 
 }  // namespace
 
 RedoReply ExcerptCache::fetch(const RedoRequest& request, io::Deadline deadline) {
   RedoReply reply{.end = request.from};
+  const io::Deadline turn = std::min(deadline, io::after(longest_wait_for_turn));
   while (!extend(reply, request.wanted)) {
-    const bool is_being_read = being_read_.contains(request.from);  // EC1.
-    if (!(is_being_read ? read_ended_.wait(deadline) : read(request.from, deadline)).ok()) return reply;
+    if (!read_or_wait(request.from, turn, deadline).ok()) return reply;
   }
   while (reply.excerpt.size() < log::batch_bytes && reply.end - request.from < most_log_in_a_reply) {
     if (!extend(reply, request.wanted)) break;
   }
+  reply.has_more = reply.end < durable_;
   covered_bytes_.add(reply.end - request.from);
   return reply;
 }
 
 // False if that would take a read.
 bool ExcerptCache::extend(RedoReply& reply, const ShardSet& wanted) {
-  if (const Stretch* const stretch = find(reply.end)) {
+  if (const IndexedLog* const stretch = find(reply.end)) {
     stretch->copy_records(reply.end, wanted, reply.excerpt);
-    reply.end = stretch->end;
+    reply.end = stretch->end();
     return true;
   }
   const auto outline = outlines_.find(reply.end);
@@ -41,27 +45,51 @@ bool ExcerptCache::extend(RedoReply& reply, const ShardSet& wanted) {
   return true;
 }
 
-const ExcerptCache::Stretch* ExcerptCache::find(Lsn position) {
+const IndexedLog* ExcerptCache::find(Lsn position) {
   const auto found = by_end_.upper_bound(position);
-  if (found == by_end_.end() || found->second->group_at(position) == nullptr) return nullptr;  // EC2.
-  by_use_.splice(by_use_.end(), by_use_, found->second);
-  return &*found->second;
+  if (found == by_end_.end() || !found->second->log.has_group_at(position)) return nullptr;  // EC2.
+  Stretches& by_use = by_use_[found->second->is_old];
+  by_use.splice(by_use.end(), by_use, found->second);
+  return &found->second->log;
+}
+
+// Success says only that the cache is worth another look.
+Status ExcerptCache::read_or_wait(Lsn from, io::Deadline turn, io::Deadline deadline) {
+  if (being_read_.contains(from)) return read_ended_.wait(deadline);  // EC1.
+  if (from >= newest_ || io::now() >= turn) return read(from, deadline);
+
+  // EC5. The scan keeps its place while its store is sent the redo, but not while that store reads nothing.
+  if (io::now() < scan_.expires_at && scan_.position < from) {
+    const Status waited = read_ended_.wait(std::min(turn, scan_.expires_at));
+    return waited.is(Code::timed_out) ? Status() : waited;
+  }
+  scan_ = {from, io::after(longest_wait_for_turn)};
+  return read(from, deadline);
 }
 
 Status ExcerptCache::read(Lsn from, io::Deadline deadline) {
+  const bool is_old = from < newest_;
   std::string groups;
   being_read_.insert(from);
   const Status status = feed_.read(from, groups, deadline);
+  // To ask wakes the keeper's thread, which stores that keep up are spared.
+  if (status.ok() && from + groups.size() >= durable_ && groups.size() >= log::batch_bytes / 2) {
+    const Lsn durable = feed_.durable();
+    durable_ = std::max(durable_, durable);
+  }
   being_read_.erase(from);
   read_ended_.notify();
   RETURN_IF_ERROR(status);
   read_bytes_.add(groups.size());
   if (find(from) != nullptr) return {};  // A store that was a little further behind has brought it.
 
-  ASSIGN_OR_RETURN(Stretch stretch,
-                   sort_by_shard(from, Bytes(groups).substr(0, bytes_to_keep(from, groups))));
-  note_outline(stretch);
-  insert(std::move(stretch));
+  groups.resize(bytes_to_keep(from, groups));
+  ASSIGN_OR_RETURN(IndexedLog log, IndexedLog::parse(from, std::move(groups), layout_));
+  if (scan_.position == from) scan_ = {log.end(), io::after(time_between_reads)};
+  newest_ = std::max(newest_, log.end());
+  durable_ = std::max(durable_, newest_);
+  note_outline(log);
+  insert({std::move(log), is_old});
   return {};
 }
 
@@ -72,77 +100,41 @@ size_t ExcerptCache::bytes_to_keep(Lsn from, Bytes groups) const {
     const auto& [start, last] = *std::prev(later);
     if (start > from && last.end > end) end = start;
   }
-  if (const auto next = by_end_.upper_bound(from); next != by_end_.end() && next->second->start() > from) {
-    end = std::min(end, next->second->start());
+  if (const auto next = by_end_.upper_bound(from);
+      next != by_end_.end() && next->second->log.start() > from) {
+    end = std::min(end, next->second->log.start());
   }
+  if (end - from >= groups.size()) return groups.size();
   return log::whole_groups_size(groups.substr(0, end - from)) == end - from ? end - from : groups.size();
 }
 
-void ExcerptCache::note_outline(const Stretch& stretch) {
-  Outline outline{.end = stretch.end};
-  for (const Stretch::Record& record : std::span(stretch.records).first(stretch.records.size() - 1)) {
-    if (record.shard == shard_count) return;  // Every store wants a placement.
-    outline.shards.insert(record.shard);
-  }
-  outlines_.try_emplace(stretch.start(), outline);
+void ExcerptCache::note_outline(const IndexedLog& log) {
+  if (const std::optional<ShardSet> shards = log.shards())
+    outlines_.try_emplace(log.start(), log.end(), *shards);
   if (outlines_.size() > most_outlines) outlines_.erase(outlines_.begin());
 }
 
-Result<ExcerptCache::Stretch> ExcerptCache::sort_by_shard(Lsn start, Bytes groups) const {
-  Stretch stretch{.end = start};
-  stretch.bytes.reserve(groups.size() + groups.size() / 8);
-  while (const size_t size = log::first_group_size(groups)) {
-    stretch.groups.push_back({stretch.end, stretch.records.size()});
-    page::RecordReader records(groups.substr(0, size), stretch.end);
-    while (const std::optional<page::Record> record = records.next()) {
-      const bool is_placement = record->page == Placement::page_id;
-      stretch.records.push_back({static_cast<uint32_t>(stretch.bytes.size()),
-                                 is_placement ? shard_count : shard_of(layout_.extent_of(record->page))});
-      Encoder(stretch.bytes).put(record->lsn).put_raw(record->encoded());
-    }
-    RETURN_IF_ERROR(records.status());
-    groups.remove_prefix(size);
-    stretch.end += size;
-  }
-  CHECK(groups.empty() && !stretch.groups.empty());  // The feed yields whole groups, and at least one.
-  stretch.records.push_back({static_cast<uint32_t>(stretch.bytes.size()), shard_count});
-  return stretch;
-}
-
 void ExcerptCache::insert(Stretch stretch) {
-  for (auto other = by_end_.upper_bound(stretch.start());
-       other != by_end_.end() && other->second->start() < stretch.end;) {
+  for (auto other = by_end_.upper_bound(stretch.log.start());
+       other != by_end_.end() && other->second->log.start() < stretch.log.end();) {
     erase(other++->second);
   }
-  memory_bytes_ += stretch.memory_bytes();
-  while (memory_bytes_ > capacity_bytes_ && !by_use_.empty()) erase(by_use_.begin());  // EC3.
-  const auto inserted = by_use_.insert(by_use_.end(), std::move(stretch));
-  by_end_.emplace(inserted->end, inserted);
+  auto& [recent, old] = by_use_;
+  const auto& [recent_bytes, old_bytes] = memory_bytes_;
+  memory_bytes_[stretch.is_old] += stretch.log.memory_bytes();
+  while (recent_bytes + old_bytes > capacity_bytes_ && !by_end_.empty()) {  // EC3.
+    const bool has_too_much_old = !old.empty() && old_bytes > capacity_bytes_ / old_log_divisor;
+    erase((has_too_much_old || recent.empty() ? old : recent).begin());
+  }
+  Stretches& by_use = by_use_[stretch.is_old];
+  const auto inserted = by_use.insert(by_use.end(), std::move(stretch));
+  by_end_.emplace(inserted->log.end(), inserted);
 }
 
 void ExcerptCache::erase(Stretches::iterator stretch) {
-  memory_bytes_ -= stretch->memory_bytes();
-  by_end_.erase(stretch->end);
-  by_use_.erase(stretch);
-}
-
-const ExcerptCache::Stretch::Group* ExcerptCache::Stretch::group_at(Lsn position) const {
-  const auto found = std::ranges::lower_bound(groups, position, {}, &Group::start);
-  return found != groups.end() && found->start == position ? &*found : nullptr;
-}
-
-void ExcerptCache::Stretch::copy_records(Lsn from, const ShardSet& wanted, std::string& excerpt) const {
-  for (size_t index = group_at(from)->first_record; index + 1 < records.size(); ++index) {
-    const Record& record = records[index];
-    if (record.shard == shard_count || wanted.contains(record.shard)) {
-      excerpt.append(bytes, record.offset, records[index + 1].offset - record.offset);
-    }
-  }
-}
-
-uint64_t ExcerptCache::Stretch::memory_bytes() const {
-  return sizeof *this + bytes.capacity() + groups.capacity() * sizeof(Group) +
-         records.capacity() * sizeof(Record);
+  memory_bytes_[stretch->is_old] -= stretch->log.memory_bytes();
+  by_end_.erase(stretch->log.end());
+  by_use_[stretch->is_old].erase(stretch);
 }
 
 void ExcerptCache::report(MetricsVisitor& visitor) const {

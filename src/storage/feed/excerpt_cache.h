@@ -1,13 +1,16 @@
-// ExcerptCache answers the stores' requests for redo from stretches of the log that it has read and sorted
+// ExcerptCache answers the stores' requests for redo from stretches of the log that it has read and indexed
 // by shard. So what a keeper reads and parses does not grow with the number of stores. It belongs to one
 // worker.
 //   EC1. A stretch is read once, also when several stores ask for it at the same time.
 //   EC2. A stretch answers only for positions at which one of its groups begins. A row can hold bytes that
 //        look like a group, and whoever asks for the log from there must not mislead the others.
 //   EC3. The stretch that was used longest ago goes first. So stores that are equally far behind share
-//        their reads too.
+//        their reads too. What is read for them displaces at most a quarter of the newest log.
 //   EC4. Long after a stretch has gone, it remembers which shards were in it. A load sends its redo to a few
 //        stores at a time, which fall behind. They then pass over the others' redo without a read.
+//   EC5. Of the stores that it no longer has the log for, the one that is furthest behind is read for first.
+//        It takes the others along as it reaches them, so one pass over the log serves them all. Nobody
+//        waits for that longer than 20 ms, and the newest log is read without waiting.
 #pragma once
 
 #include <list>
@@ -17,6 +20,7 @@
 #include "base/metrics.h"
 #include "io/tasks/signal.h"
 #include "log/redo_feed.h"
+#include "storage/feed/indexed_log.h"
 #include "storage/fleet/fleet_protocol.h"
 
 namespace spillway::storage {
@@ -26,7 +30,7 @@ class ExcerptCache {
   ExcerptCache(log::RedoFeed& feed, const Layout& layout, uint64_t capacity_bytes)
       : feed_(feed), layout_(layout), capacity_bytes_(capacity_bytes) {}
 
-  // Fills in `end` and `excerpt`. It waits for redo until the deadline.
+  // Fills in `end`, `excerpt` and `has_more`. It waits for redo until the deadline.
   RedoReply fetch(const RedoRequest& request, io::Deadline deadline);
 
   // Any thread may call it.
@@ -34,24 +38,8 @@ class ExcerptCache {
 
  private:
   struct Stretch {
-    struct Group {
-      Lsn start;
-      size_t first_record;
-    };
-    struct Record {
-      uint32_t offset;
-      Shard shard : 32;  // The placement's records, which every store wants, have `shard_count`.
-    };
-
-    Lsn end{};
-    std::vector<Group> groups;
-    std::vector<Record> records;  // With one more, to mark the end of the last.
-    std::string bytes;            // As in an excerpt.
-
-    Lsn start() const { return groups.front().start; }
-    const Group* group_at(Lsn position) const;
-    void copy_records(Lsn from, const ShardSet& wanted, std::string& excerpt) const;
-    uint64_t memory_bytes() const;
+    IndexedLog log;
+    bool is_old;  // Later log had been read before it.
   };
   using Stretches = std::list<Stretch>;
 
@@ -61,11 +49,11 @@ class ExcerptCache {
   };
 
   bool extend(RedoReply& reply, const ShardSet& wanted);
-  const Stretch* find(Lsn position);
+  const IndexedLog* find(Lsn position);
+  Status read_or_wait(Lsn from, io::Deadline turn, io::Deadline deadline);
   Status read(Lsn from, io::Deadline deadline);
   size_t bytes_to_keep(Lsn from, Bytes groups) const;
-  void note_outline(const Stretch& stretch);
-  Result<Stretch> sort_by_shard(Lsn start, Bytes groups) const;
+  void note_outline(const IndexedLog& log);
   void insert(Stretch stretch);
   void erase(Stretches::iterator stretch);
 
@@ -73,11 +61,18 @@ class ExcerptCache {
   const Layout layout_;
   const uint64_t capacity_bytes_;
 
-  Stretches by_use_;                           // The most recently used is last.
+  std::array<Stretches, 2> by_use_;            // By `is_old`. The most recently used is last.
   std::map<Lsn, Stretches::iterator> by_end_;  // They do not overlap.
-  uint64_t memory_bytes_ = 0;
+  std::array<uint64_t, 2> memory_bytes_{};     // By `is_old`.
+  Lsn newest_{};                               // The end of all that it has read.
+  Lsn durable_{};                              // The log reaches at least so far.
   std::map<Lsn, Outline> outlines_;  // By their start, which is the only position that they answer for.
   std::set<Lsn> being_read_;
+  // EC5. Until it expires, old log beyond this position has to wait.
+  struct Scan {
+    Lsn position{};
+    io::Instant expires_at;
+  } scan_;
   io::Signal read_ended_;
 
   Counter read_bytes_;

@@ -102,6 +102,31 @@ TEST_F(Excerpts, ForStoresThatALoadHasLeftBehindCostReadsOnlyOfTheirOwnRedo) {
   });
 }
 
+// EC5.
+TEST_F(Excerpts, ForStoresThatAreBehindByDifferentAmountsCostOnePassOverTheLog) {
+  simulation_.run([&] {
+    std::vector<Lsn> starts;
+    for (int store = 0; store < 8; ++store) {
+      starts.push_back(end());
+      for (const Lsn next = end() + 2 * MiB; end() < next;)
+        append(model_.format(PageId{log_.size() % 400}, 100));
+    }
+    const Lsn last = end();
+    write(1);
+    feed_.set_read_time(100us);
+    ExcerptCache cache(feed_, layout, 2 * MiB);
+    ASSERT_EQ(cache.fetch({last, ShardSet()}, io::after(1s)).end, end());
+    io::TaskGroup stores(simulation_.environment());
+    for (const Lsn start : starts) {
+      stores.spawn([&, start] {
+        EXPECT_TRUE(fetch_all(cache, start, ShardSet::all()) == excerpt_of(log_, start, ShardSet::all()));
+      });
+    }
+    stores.join();
+    EXPECT_LT(metric_of(cache, "relay_read_bytes_total"), 1.5 * log_.size());
+  });
+}
+
 TEST_F(Excerpts, AreNotGivenFromInsideAGroup) {
   simulation_.run([&] {
     write(10);

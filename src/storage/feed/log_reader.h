@@ -26,14 +26,18 @@ class LogReader {
   // From now on it asks all keepers at once.
   void hurry();
 
+  struct Batch {
+    std::string groups;     // They have passed their checksums.
+    bool has_more = false;  // The next batch is on its way already.
+  };
   // Some groups that follow `from`. Fails as not_found if they are gone. Any other failure passes.
-  Result<std::string> read(Lsn from);
+  Result<Batch> read(Lsn from);
 
  private:
   struct Search {
     Lsn from;
     io::Deadline deadline;
-    std::string groups;
+    Batch found;
     bool has_met_trouble = false;
     bool is_gone = false;
   };

@@ -9,13 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Short, so that a store soon turns to another keeper if this one is cut off from the writer.
-constexpr io::Duration longest_wait_for_redo = 50ms;
-constexpr io::Duration longest_wait_for_log = 250ms;  // An idle writer ticks sooner.
-constexpr io::Duration time_between_checks = 1s;      // Of the history, while no redo comes.
-constexpr io::Duration longest_send = 10s;
+constexpr io::Duration time_between_checks = 1s;  // Of the history, while no redo comes.
 constexpr size_t longest_backup_record_bytes = 16 * KiB;
-constexpr uint64_t excerpt_cache_bytes = 48 * MiB;
 
 }  // namespace
 
@@ -23,7 +18,11 @@ Relay::Relay(io::Environment& environment, StoreOptions options, log::RedoFeed& 
     : environment_(environment),
       options_(std::move(options)),
       feed_(feed),
-      excerpts_(feed, options_.layout, std::min(excerpt_cache_bytes, options_.log_limit_bytes / 8)),
+      streamer_(feed, options_,
+                [this](Lsn position) {
+                  io::run_task(environment_, options_.first_worker,
+                               [&] { tracker_.on_read_by_standby(position, io::now()); });
+                }),
       reporter_(environment, options_) {}
 
 void Relay::serve(io::ChannelServer& server, SettingsHandler answer_about_settings,
@@ -31,14 +30,14 @@ void Relay::serve(io::ChannelServer& server, SettingsHandler answer_about_settin
   add_backup_ = std::move(add_backup);
   answer_about_settings_ = std::move(answer_about_settings);
   const auto handler = [this](io::Channel& channel) {
-    Session session{channel};
+    LogStreamer::Session session{channel};
     Status status;
     while (status.ok()) status = answer_next(session);
     if (status.is(Code::invalid_argument)) {
       spdlog::warn("closing the connection from {}: {}", channel.peer(), status);
     }
   };
-  server.serve_on(options_.first_worker, io::Service::fleet, handler, fleet_channel_limits);
+  server.serve_on(options_.first_worker + 2, io::Service::fleet, handler, fleet_channel_limits);
 }
 
 Status Relay::read(Lsn from, const ShardSet&, RedoBatch& batch, io::Deadline deadline) {
@@ -75,6 +74,7 @@ Status Relay::follow_keeper() {
 
 void Relay::report(const StoreReport& report, const SharedPlacement& placement) {
   if (!feed_.lineage().includes(report.point)) return;
+  applied_ = report.applied;
   tracker_.on_own_report(report, placement);
   tell_keeper();
   if (placement && placement->is_spread()) {
@@ -87,27 +87,30 @@ void Relay::tell_keeper() {
   tracker_.keep_only_history(feed_.lineage());
   tracker_.forget_strangers(io::now());
   feed_.report(tracker_.progress(feed_.oldest()));
+  streamer_.set_checkpoint(tracker_.checkpoint());
 }
 
-Status Relay::answer_next(Session& session) {
+Status Relay::answer_next(LogStreamer::Session& session) {
   // Unbounded: an idle caller holds only its connection, and a dead one is noticed by the socket.
   ASSIGN_OR_RETURN(const io::Message request, session.channel.receive(io::no_deadline));
-  ASSIGN_OR_RETURN(const std::string reply, answer(session, request));
-  return session.channel.send({request.type, reply}, io::after(longest_send));
+  if (request.type == io::type_of(FleetMessage::fetch_redo)) {
+    ASSIGN_OR_RETURN(const auto wanted, log::decode<RedoRequest>(request.payload, "request for redo"));
+    return streamer_.stream_redo(session, wanted);
+  }
+  if (request.type == io::type_of(FleetMessage::fetch_log)) {
+    ASSIGN_OR_RETURN(const auto wanted, log::decode<LogRequest>(request.payload, "request for the log"));
+    return streamer_.stream_log(session, wanted);
+  }
+  ASSIGN_OR_RETURN(const std::string reply, io::run_task(environment_, options_.first_worker,
+                                                         [&] { return answer(session.channel, request); }));
+  return session.channel.send({request.type, reply}, io::after(longest_fleet_send));
 }
 
-Result<std::string> Relay::answer(Session& session, const io::Message& request) {
+Result<std::string> Relay::answer(const io::Channel& channel, const io::Message& request) {
   switch (static_cast<FleetMessage>(request.type)) {
-    case FleetMessage::fetch_redo: {
-      ASSIGN_OR_RETURN(const auto wanted, log::decode<RedoRequest>(request.payload, "request for redo"));
-      const Lsn checkpoint = tracker_.checkpoint();
-      return io::run_task(environment_, options_.first_worker + 1,
-                          [&] { return log::encode(fetch_redo(session, wanted, checkpoint)); });
-    }
-    case FleetMessage::fetch_log: {
-      ASSIGN_OR_RETURN(const auto wanted, log::decode<LogRequest>(request.payload, "request for the log"));
-      return log::encode(fetch_log(wanted));
-    }
+    case FleetMessage::fetch_redo:
+    case FleetMessage::fetch_log:
+      break;
     case FleetMessage::report: {
       ASSIGN_OR_RETURN(const auto report,
                        log::decode<StoreReport>(request.payload, "report of a page store"));
@@ -118,10 +121,10 @@ Result<std::string> Relay::answer(Session& session, const io::Message& request) 
         return error(Code::invalid_argument, "the name of a node cannot have {} bytes", report.name.size());
       // A store's report lets log be freed. That of a backup only has it kept.
       if (report.store.role != StoreRole::backup)
-        RETURN_IF_ERROR(session.channel.require(io::Right::report_as_store));
+        RETURN_IF_ERROR(channel.require(io::Right::report_as_store));
       tracker_.on_report(report, io::now());
       tell_keeper();
-      return KeeperList{log_limit_bytes_, feed_.peers()}.encode();
+      return KeeperList{log_limit_bytes_, options_.self.zone, applied_, feed_.peers()}.encode();
     }
     case FleetMessage::describe: {
       FleetView view = tracker_.view(io::now());
@@ -129,10 +132,10 @@ Result<std::string> Relay::answer(Session& session, const io::Message& request) 
       return view.encode();
     }
     case FleetMessage::settings:
-      if (!request.payload.empty()) RETURN_IF_ERROR(session.channel.require(io::Right::write_log));
+      if (!request.payload.empty()) RETURN_IF_ERROR(channel.require(io::Right::write_log));
       return answer_about_settings_(request.payload);
     case FleetMessage::backup_record: {
-      RETURN_IF_ERROR(session.channel.require(io::Right::manage_backups));
+      RETURN_IF_ERROR(channel.require(io::Right::manage_backups));
       Decoder in(request.payload);
       const auto end = in.get<Lsn>();
       if (!in.ok() || in.at_end() || request.payload.size() > longest_backup_record_bytes)
@@ -143,28 +146,6 @@ Result<std::string> Relay::answer(Session& session, const io::Message& request) 
     }
   }
   return error(Code::invalid_argument, "unknown request {} to a keeper's node", request.type);
-}
-
-LogReply Relay::fetch_log(const LogRequest& request) {
-  LogReply reply;
-  const Status read = feed_.read(request.from, reply.groups, io::after(longest_wait_for_log));
-  if (read.ok()) tracker_.on_read_by_standby(request.from, io::now());
-  if (!read.ok()) reply.groups.clear();
-  reply.is_gone = read.is(Code::not_found) || read.is(Code::corrupt);
-  reply.timeline = feed_.lineage().current();  // Last, so that it covers the groups.
-  return reply;
-}
-
-RedoReply Relay::fetch_redo(Session& session, const RedoRequest& request, Lsn checkpoint) {
-  RedoReply reply = excerpts_.fetch(request, io::after(longest_wait_for_redo));
-  reply.oldest = feed_.oldest();
-  reply.checkpoint = checkpoint;
-  reply.is_led = feed_.is_led();
-  reply.is_admitted = feed_.admitted();
-  reply.lineage = feed_.lineage();  // Last, so that it covers all the rest.
-  if (std::exchange(session.told_of, reply.lineage.current()) == reply.lineage.current())
-    reply.lineage = reply.lineage.recent();
-  return reply;
 }
 
 }  // namespace spillway::storage

@@ -45,11 +45,8 @@ void RemoteSource::report(const StoreReport& report, const SharedPlacement& plac
 Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline) {
   const std::vector<io::Address> addresses = reporter_.responsive_keepers();
   Lsn restart_at = max_lsn;
-  for (size_t tried = 0; tried < addresses.size(); ++tried) {
-    if (io::now() >= turn_ends_at_) {
-      ++turn_;
-      turn_ends_at_ = io::after(turn_length);
-    }
+  if (io::now() >= turn_ends_at_) review_keeper(from, addresses);
+  for (size_t tried = 0; tried < addresses.size(); ++tried, ++turn_) {
     Result<RedoReply> reply = fetch(addresses[turn_ % addresses.size()], {from, wanted});
     if (reply.ok()) {
       Status checked = check_history(*reply);
@@ -62,17 +59,35 @@ Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io
     }
     if (reply.ok() && reply->end > from) {
       provenance().advance_to(reply->end);
-      batch = {.start = from, .end = reply->end, .is_excerpt = true, .bytes = std::move(reply->excerpt)};
+      batch = {.start = from,
+               .end = reply->end,
+               .is_excerpt = true,
+               .has_more = reply->has_more,
+               .bytes = std::move(reply->excerpt)};
       return {};
     }
     if (reply.ok() && reply->oldest > from) {
       restart_at = std::min(restart_at, std::max(reply->oldest, reply->checkpoint));
     }
-    turn_ends_at_ = io::now();
   }
   if (restart_at == max_lsn) return error(Code::unavailable, "no keeper has redo after {} yet", from);
   oldest_ = restart_at;
   return error(Code::not_found, "the log at {} is freed", from);
+}
+
+// G4.
+void RemoteSource::review_keeper(Lsn from, const std::vector<io::Address>& keepers) {
+  const Lsn end = std::max(from, reporter_.foremost_position());
+  const bool is_current = from >= std::exchange(goal_, end);
+  const bool has_gained = end - from < std::exchange(lag_bytes_, end - from);
+  if (is_current || !has_gained) ++turn_;
+  turn_ends_at_ = io::after(turn_length);
+  if (!is_current || options_.self.zone.empty()) return;
+  for (size_t turn = turn_; turn < turn_ + keepers.size(); ++turn) {
+    if (reporter_.zone_of(keepers[turn % keepers.size()]) != options_.self.zone) continue;
+    turn_ = turn;
+    return;
+  }
 }
 
 // As far as the foremost store beside a keeper has read. One answer is not enough, since it may come from a
@@ -128,6 +143,9 @@ Status RemoteSource::check_history(const RedoReply& reply) {
 }
 
 Result<RedoReply> RemoteSource::fetch(const io::Address& keeper, const RedoRequest& request) {
+  for (auto& [other, link] : links_) {
+    if (other != keeper) link.end_stream();  // G5.
+  }
   KeeperLink& link = links_.try_emplace(keeper, environment_, options_.cluster, keeper).first->second;
   Result<RedoReply> reply = link.fetch_redo(request, io::after(patience_));
   if (reply.status().is(Code::timed_out)) patience_ = std::min(2 * patience_, max_patience);

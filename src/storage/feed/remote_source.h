@@ -1,10 +1,13 @@
-// RemoteSource feeds a page store that has no keeper on its node. It asks the keepers in turn, a
-// second each, which spreads the work and bounds what a slow one can cost.
+// RemoteSource feeds a page store that has no keeper on its node. It asks the keeper in its zone. Without
+// one it asks the keepers in turn, a second each, which spreads the work.
 //   G1. It gives redo up for gone only when one keeper has freed it and no other delivers it.
 //   G2. It enters a timeline only on the word of an admitted keeper. Any other may be left over from an
 //       earlier restore to the same position, whose log continues these pages just as well.
 //   G3. It takes up a keeper that nobody has named to it only if that has a primary, and a log that includes
 //       these pages. Any other may be a spare, one that was replaced, or one of another history.
+//   G4. It leaves a keeper that has nothing for it, or with which it has not gained on the log for a second.
+//   G5. It has a stream from one keeper at most. A reply that had waited in another might be from before a
+//       timeline that these pages have entered since, and would then deny their history.
 #pragma once
 
 #include <map>
@@ -33,6 +36,7 @@ class RemoteSource final : public RedoSource {
   void try_keepers(const std::vector<io::Address>& candidates);
 
  private:
+  void review_keeper(Lsn from, const std::vector<io::Address>& keepers);
   Result<RedoReply> fetch(const io::Address& keeper, const RedoRequest& request);
   Status check_history(const RedoReply& reply);
 
@@ -43,6 +47,9 @@ class RemoteSource final : public RedoSource {
   io::Duration patience_;
   uint64_t turn_;
   io::Instant turn_ends_at_;
+  // How far the log had come, and how far this store was behind that, when the turn began.
+  Lsn goal_{};
+  uint64_t lag_bytes_ = 0;
   io::Instant led_at_ = io::now();  // When a keeper that has a primary last answered.
   Lsn oldest_{};
   Reporter reporter_;

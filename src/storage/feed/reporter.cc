@@ -44,6 +44,17 @@ bool Reporter::has_heard_majority_within(io::Duration time) const {
   });
 }
 
+std::string Reporter::zone_of(const io::Address& keeper) const {
+  const auto contact = contacts_.find(keeper);
+  return contact == contacts_.end() ? "" : contact->second.zone;
+}
+
+Lsn Reporter::foremost_position() const {
+  Lsn foremost{};
+  for (const auto& [keeper, contact] : contacts_) foremost = std::max(foremost, contact.applied);
+  return foremost;
+}
+
 std::optional<uint64_t> Reporter::least_log_limit_bytes() const {
   if (log_limits_.empty()) return std::nullopt;
   return std::ranges::min(log_limits_ | std::views::values);
@@ -61,7 +72,10 @@ void Reporter::keep_reporting(const io::Address& keeper) {
   while (std::ranges::count(keepers(), keeper) > 0) {
     // A keeper that is silent keeps its say, so that the others are not forgotten with it.
     if (Result<KeeperList> named = link.report(report_, io::after(longest_call)); named.ok()) {
-      contacts_[keeper] = {.named = std::move(named->keepers), .has_answered = true};
+      contacts_[keeper] = {.named = std::move(named->keepers),
+                           .zone = std::move(named->zone),
+                           .applied = named->applied,
+                           .has_answered = true};
       start_reporting();
       if (options_.self.role == StoreRole::pages_only) log_limits_[keeper] = named->log_limit_bytes;
     }

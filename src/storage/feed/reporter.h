@@ -25,12 +25,18 @@ class Reporter {
   std::vector<io::Address> responsive_keepers() const;
   // Whether some keeper has answered, and with it a majority of itself and those that it names.
   bool has_heard_majority_within(io::Duration time) const;
+  // Empty unless that keeper has answered.
+  std::string zone_of(const io::Address& keeper) const;
+  // The log reaches at least so far.
+  Lsn foremost_position() const;
   // The least that one of the keepers has named, if any has.
   std::optional<uint64_t> least_log_limit_bytes() const;
 
  private:
   struct Contact {
     std::vector<io::Address> named;
+    std::string zone;
+    Lsn applied{};
     bool has_answered = false;
     io::Instant answered_at = io::now();
   };

@@ -12,11 +12,11 @@
 namespace spillway::storage {
 
 enum class FleetMessage : io::MessageType {
-  fetch_redo = 1,  // RedoRequest; answered by RedoReply.
+  fetch_redo = 1,  // RedoRequest; answered by a stream of RedoReply.
   report,          // StoreReport; answered by KeeperList.
   describe,        // Empty; answered by FleetView.
   settings,        // Empty, or a primary's SettingsRecord; answered by SettingsReport.
-  fetch_log,       // LogRequest; answered by LogReply.
+  fetch_log,       // LogRequest; answered by a stream of LogReply.
   backup_record,   // Where a backup ends, and its record for the archive; the answer is empty.
 };
 
@@ -34,10 +34,11 @@ struct RedoReply {
   std::string excerpt;
   log::Lineage lineage;
   bool is_admitted = false;
-  bool is_led = false;  // See RedoFeed.
+  bool is_led = false;    // See RedoFeed.
+  bool has_more = false;  // Another reply follows unasked, from `end` on.
 
   static auto fields(auto& m) {
-    return std::tie(m.oldest, m.checkpoint, m.end, m.excerpt, m.lineage, m.is_admitted, m.is_led);
+    return std::tie(m.oldest, m.checkpoint, m.end, m.excerpt, m.lineage, m.is_admitted, m.is_led, m.has_more);
   }
 };
 
@@ -50,14 +51,19 @@ struct LogRequest {
 
 struct LogReply {
   log::TimelineId timeline{};
-  bool is_gone = false;  // The keeper no longer has a group that begins there.
-  std::string groups;    // Durable ones. None if a wait of a quarter of a second has brought none.
+  bool is_gone = false;   // The keeper no longer has a group that begins there.
+  bool has_more = false;  // Another reply follows unasked, from the end of these groups on.
+  // Durable ones. None if a wait of a quarter of a second has brought none. They travel as the attachment.
+  std::string groups;
 
-  static auto fields(auto& m) { return std::tie(m.timeline, m.is_gone, m.groups); }
+  static auto fields(auto& m) { return std::tie(m.timeline, m.is_gone, m.has_more); }
 };
 
 struct KeeperList {
-  uint64_t log_limit_bytes = 0;  // Of the keeper that answers.
+  // These three are of the node that answers.
+  uint64_t log_limit_bytes = 0;
+  std::string zone;
+  Lsn applied{};
   std::vector<io::Address> keepers;
 
   std::string encode() const;
@@ -82,28 +88,40 @@ struct FleetView {
   static Result<FleetView> decode(Bytes bytes);
 };
 
-inline constexpr io::ChannelLimits fleet_channel_limits{.message_bytes = 2 * page::max_group_bytes};
+inline constexpr io::ChannelLimits fleet_channel_limits{.message_bytes = 2 * page::max_group_bytes,
+                                                        .send_queue_bytes = 1 * MiB};
+inline constexpr io::Duration longest_fleet_send = std::chrono::seconds(10);
 
-// A connection to one keeper's node, made when it is needed and dropped at any failure.
+// A connection to one keeper's node, made when it is needed and dropped at any failure. A fetch that
+// goes on where a stream has come to takes its next reply. Any other call ends the stream.
 class KeeperLink {
  public:
   KeeperLink(io::Environment& environment, ClusterId cluster, io::Address address)
       : environment_(environment), cluster_(cluster), address_(std::move(address)) {}
 
   Result<RedoReply> fetch_redo(const RedoRequest& request, io::Deadline deadline);
+  // The groups are whole, and have passed their checksums.
   Result<LogReply> fetch_log(const LogRequest& request, io::Deadline deadline);
   Result<KeeperList> report(const StoreReport& report, io::Deadline deadline);
   Result<FleetView> describe(io::Deadline deadline);
   // The reply lasts until the next call.
   Result<Bytes> call(FleetMessage kind, Bytes request, io::Deadline deadline);
 
+  bool is_streaming() const { return streamed_.has_value(); }
+  void end_stream();
+
  private:
-  Result<Bytes> exchange(FleetMessage kind, Bytes request, io::Deadline deadline);
+  Result<io::Message> exchange(FleetMessage kind, Bytes request, io::Deadline deadline);
+  Result<RedoReply> next_redo(const RedoRequest& request, io::Deadline deadline);
+  Result<LogReply> next_log(const LogRequest& request, io::Deadline deadline);
+  template <typename Reply>
+  Result<Reply> hang_up_on_failure(Result<Reply> reply);
 
   io::Environment& environment_;
   const ClusterId cluster_;
   const io::Address address_;
   std::unique_ptr<io::Channel> channel_;
+  std::optional<std::pair<FleetMessage, std::string>> streamed_;  // The request that the next reply answers.
   // A keeper tells it in full once on each connection, and then only its recent() part.
   log::Lineage lineage_;
 };

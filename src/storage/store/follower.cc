@@ -36,7 +36,7 @@ Status Follower::follow_log() {
       return applied;
     } else if (!applied.ok()) {
       io::sleep_for(rest_after_failure).ignore();
-    } else if (is_small(batch_)) {
+    } else if (batch_.bytes.size() < worthwhile_batch_bytes && !batch_.has_more) {
       table_.reader_waiting.wait(io::after(gathering_time)).ignore();
     } else if (is_replaying_ && table_.has_hot_pages()) {
       // Redo for a page that is an image takes no room. If a replay ran ahead of the making of images, log

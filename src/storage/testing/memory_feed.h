@@ -6,6 +6,7 @@
 #include <string>
 
 #include "io/tasks/signal.h"
+#include "io/tasks/task.h"
 #include "log/redo_feed.h"
 #include "page/redo.h"
 
@@ -29,11 +30,13 @@ class MemoryFeed final : public log::RedoFeed {
   }
   // As a keeper does before a group that is too large to join the batch.
   void end_batch_here() { batch_ends_.insert(Lsn{log_.size()}); }
+  void set_read_time(io::Duration time) { read_time_ = time; }
   void free_up_to(Lsn position) { oldest_ = std::max(oldest_, position); }
   void admit(bool admitted) { admitted_ = admitted; }
   const log::StoreProgress& progress() const { return progress_; }
 
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override {
+    if (read_time_ > io::Duration::zero()) RETURN_IF_ERROR(io::sleep_for(read_time_));
     while (from >= oldest_ && (held_ || raw(from) >= log_.size())) RETURN_IF_ERROR(changed_.wait(deadline));
     if (from < oldest_) return error(Code::not_found, "the log starts at {}", oldest_);
     if (!starts_.contains(from)) return error(Code::corrupt, "no group begins at {}", from);
@@ -62,6 +65,7 @@ class MemoryFeed final : public log::RedoFeed {
   std::set<Lsn> starts_;
   std::set<Lsn> batch_ends_;
   Lsn oldest_{};
+  io::Duration read_time_{};
   bool held_ = false;
   bool admitted_ = true;
   log::StoreProgress progress_;

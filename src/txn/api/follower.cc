@@ -1,5 +1,6 @@
 #include "txn/api/follower.h"
 
+#include <absl/functional/function_ref.h>
 #include <spdlog/spdlog.h>
 
 #include "io/tasks/run_task.h"
@@ -22,6 +23,8 @@ using namespace std::chrono_literals;
 // though.
 constexpr io::Duration pause_between_reads = 25ms;
 constexpr io::Duration pause_while_awaited = 5ms;
+constexpr io::Duration longest_gathering = 10ms;
+constexpr size_t most_gathered_bytes = 4 * MiB;
 constexpr io::Duration longest_lag = 1s;
 // In a takeover. A cold start is slow for minutes, so it is worth waiting while the log comes in.
 constexpr io::Duration time_between_looks = 500ms;
@@ -81,7 +84,7 @@ class Follower::Parts {
       return {};  // That primary has been deposed, and does not know it yet.
     if (briefing.memory_nodes.empty() == owns_pool_)
       return error(Code::conflict, "it has {} a pool of memory nodes", owns_pool_ ? "lost" : "been given");
-    reader_.set_keepers(briefing.keepers);
+    on_receiving_worker([&] { reader_.set_keepers(briefing.keepers); });
     stores_.set_nodes(briefing.keepers);
     if (briefing.placement && (!placement_ || *placement_ != *briefing.placement))
       stores_.set_placement(placement_ = briefing.placement);
@@ -192,34 +195,47 @@ class Follower::Parts {
     return state;
   }
 
-  struct Batch {
-    Lsn from;
-    Result<std::string> groups;
-  };
+  // Receiving, decrypting and checking the log take as long as applying it, so they have another worker.
+  void on_receiving_worker(absl::FunctionRef<void()> function) {
+    io::run_task(environment_, receiving_worker_, function);
+  }
 
-  Batch read_batch(Lsn from) { return {from, reader_.read(from)}; }
-
-  // While it is behind, the keeper reads and sends one batch as the last is applied.
+  // While it is behind, the next batches are received as the last ones are applied.
   void keep_replaying(pool::Replayer& replayer) {
-    std::optional<Batch> next;
-    bool was_large = false;
+    Lsn from = tail_.end();
+    storage::LogReader::Batch batch;
+    storage::LogReader::Batch next;
     while (!io::is_cancelled()) {
-      const Batch batch = next ? *std::exchange(next, std::nullopt) : read_batch(tail_.end());
-      const auto& [from, groups] = batch;
-      if (groups.status().is(Code::not_found) && from == tail_.end()) return tail_.fail(groups.status());
-      // One small batch says nothing: the next group may have been too large to go with it.
-      const bool is_large = groups.ok() && groups->size() >= log::batch_bytes / 2;
-      const bool is_behind = (std::exchange(was_large, is_large) || is_large) && groups.ok();
-      io::TaskGroup read_ahead(environment_);
-      if (is_behind) read_ahead.spawn([&] { next = read_batch(batch.from + batch.groups->size()); });
-      if (groups.ok()) {
+      const Lsn end = from + batch.groups.size();
+      const bool reads_on = batch.has_more || batch.groups.empty();
+      Status received;
+      io::TaskGroup receiving(environment_);
+      if (reads_on) receiving.spawn_on(receiving_worker_, [&] { received = receive(end, next); });
+      if (!batch.groups.empty()) {
         const io::Instant began = io::now();
-        if (!replayer.replay(from, *groups).ok()) return;
+        if (!replayer.replay(from, batch.groups).ok()) return;
         replay_time_ += io::now() - began;
       }
-      read_ahead.join();
-      if (!is_behind) let_log_gather();
+      receiving.join();
+      if (received.is(Code::not_found)) return tail_.fail(received);
+      if (next.groups.empty()) let_log_gather();
+      from = end;
+      std::swap(batch, next);
+      next.groups.clear();
+      next.has_more = false;
     }
+  }
+
+  // The more is applied in one step, the less the lanes wait for each other.
+  Status receive(Lsn from, storage::LogReader::Batch& batch) {
+    const io::Deadline deadline = io::after(longest_gathering);
+    do {
+      Result<storage::LogReader::Batch> more = reader_.read(from + batch.groups.size());
+      if (!more.ok()) return batch.groups.empty() ? more.status() : Status();
+      batch.groups += more->groups;
+      batch.has_more = more->has_more;
+    } while (batch.has_more && batch.groups.size() < most_gathered_bytes && io::now() < deadline);
+    return {};
   }
 
   void let_log_gather() {
@@ -232,7 +248,7 @@ class Follower::Parts {
   }
 
   Status catch_up(Lsn position) {
-    reader_.hurry();
+    on_receiving_worker([this] { reader_.hurry(); });
     note_that_log_is_awaited();
     const io::Instant began = io::now();
     const Lsn first = tail_.durable();
@@ -259,7 +275,7 @@ class Follower::Parts {
     if (!has_reached_goal && io::now() - goal_set_at_ < longest_lag) return;
     // A keeper that sends whole batches is not what holds it up.
     if (!has_reached_goal && tail_.durable() - applied_at_goal_ < log::batch_bytes)
-      reader_.try_another_keeper();
+      on_receiving_worker([this] { reader_.try_another_keeper(); });
     is_lagging_ = !has_reached_goal;
     goal_ = durable;
     goal_set_at_ = io::now();
@@ -287,6 +303,7 @@ class Follower::Parts {
   const FollowerOptions for_readers_;
   const bool owns_pool_;
   log::FollowedTail tail_;
+  const size_t receiving_worker_ = io::worker_index() + environment_.worker_count() - 1;
   storage::LogReader reader_;
   storage::PageClient stores_;
   PagesAsApplied pages_{stores_, tail_};
