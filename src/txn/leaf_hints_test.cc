@@ -55,6 +55,73 @@ TEST(LeafHints, RowsThatWereFetchedTogetherNeedNoDescentInAnyOrderAndHoweverOfte
   });
 }
 
+// Reads the row in a transaction of its own, and gives how many pages that took.
+uint64_t pages_to_read(Transaction& transaction, int row) {
+  CHECK_OK(transaction.begin({.isolation = Isolation::read_committed}));
+  std::string value;
+  const PageReads before = PageReads::current();
+  EXPECT_TRUE(must(transaction.get_for_update(first_tree, key_of(row), value)));
+  const uint64_t pages = PageReads::current().since(before).local_hits;
+  EXPECT_TRUE(value.starts_with(key_of(row)));
+  CHECK_OK(transaction.commit());
+  return pages;
+}
+
+TEST(LeafHints, TransactionsThatWereFetchedTogetherNeedNoDescent) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestDatabase database(simulation.environment());
+    put_rows(*database, 0, 100, 1);
+    Transaction transaction(*database);
+    for (const int row : {20, 50, 70, 90}) transaction.prefetch(first_tree, key_of(row));
+
+    EXPECT_EQ(pages_to_read(transaction, 20), 1);
+    ASSERT_OK(transaction.begin());
+    transaction.rollback();
+    EXPECT_EQ(pages_to_read(transaction, 70), 1);
+    EXPECT_EQ(pages_to_read(transaction, 90), 1);
+  });
+}
+
+TEST(LeafHints, ThoseThatWerePassedOverOrAreUnwantedOrOldAreForgotten) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestDatabase database(simulation.environment());
+    put_rows(*database, 0, 100, 1);
+    Transaction transaction(*database);
+    for (const int row : {20, 50, 70}) transaction.prefetch(first_tree, key_of(row));
+
+    EXPECT_EQ(pages_to_read(transaction, 50), 1);
+    EXPECT_GT(pages_to_read(transaction, 20), 1);
+    EXPECT_GT(pages_to_read(transaction, 70), 1);
+
+    transaction.prefetch(first_tree, key_of(90));
+    ASSERT_OK(io::sleep_for(std::chrono::seconds(2)));
+    EXPECT_GT(pages_to_read(transaction, 90), 1);
+  });
+}
+
+TEST(LeafHints, ALaterTransactionFindsItsRowAlthoughAnEarlierOneHasReplacedTheTree) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    TestDatabase database(simulation.environment());
+    put_rows(*database, 0, 100, 1);
+    Transaction transaction(*database);
+    for (const int row : {20, 51, 70}) transaction.prefetch(first_tree, key_of(row));
+    ASSERT_OK(transaction.begin());
+    ASSERT_OK(transaction.truncate_tree(first_tree));
+    ASSERT_OK(transaction.commit());
+    put_rows(*database, 0, 100, 10);
+
+    pages_to_read(transaction, 20);
+    ASSERT_OK(transaction.begin());
+    std::string value;
+    EXPECT_FALSE(must(transaction.get_for_update(first_tree, key_of(51), value)));
+    transaction.rollback();
+    pages_to_read(transaction, 70);
+  });
+}
+
 TEST(LeafHints, ARowIsFoundAfterASplitHasMovedItOrItsTreeHasBeenReplaced) {
   io::Simulation simulation(1);
   simulation.run([&] {

@@ -41,6 +41,7 @@ PageId Context::take_leaf_hint(RowName row) {
 void Context::open(const TransactionOptions& options) {
   options_ = options;
   is_open_ = true;
+  leaf_hints_.begin_transaction();
   locker_->waited = {};
   locker_->starves_readers_until.store(io::Instant::min(), std::memory_order_relaxed);
 }
@@ -55,7 +56,7 @@ void Context::close() {
   writes_.clear();
   reads_.clear();
   locked_reads_.release(0);
-  leaf_hints_.clear();
+  leaf_hints_.end_transaction();
   feeds_.clear();
   gate_.end_transaction();
   ++transaction_number_;
