@@ -210,7 +210,7 @@ void RedoBuffer::append(Bytes bytes) {
   while (!bytes.empty()) {
     if (room_in_chunk() == 0) {
       end_ = chunks_.emplace_back(std::make_unique_for_overwrite<Chunk>())->data();
-      preload(end_, 4 * cache_line_bytes);  // The flusher, on another core, has read it last.
+      preload(end_, chunk_bytes);  // The flusher, on another core, has read it last.
       count(chunk_bytes + sizeof chunks_.back());
     }
     const Bytes part = bytes.substr(0, room_in_chunk());
