@@ -108,6 +108,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What does a long column cost those who do not use it?](long-columns.md) | Nothing: it is stored by itself, and compressed |
 | [How does a payment get into the log?](short-commits.md) | Straight from its hints; waiting for a whole turn made hot rows queue |
 | [Can a worker commit many transactions at once?](commits-in-batches.md) | Yes, in short batches that never wait, with the hottest leaf latched last |
+| [What is left to remove below a pipeline?](costs-below-a-pipeline.md) | A second descent for each later transaction. The feed's capture and the statistics are under 4% |
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
 | [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |
 | [Why did sysbench-tpcc queue behind its warehouses?](early-answers.md) | Replies waited for the leaf; now only for the columns that they use |
