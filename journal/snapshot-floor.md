@@ -65,6 +65,8 @@ the noise that the first row shows. A read by key outside a transaction could be
 
 ## Wrong guesses
 
+- "A confirmation that fails raises nothing" was not enough. With the disks of two keepers hung and the lease intact, a writer that was refused with `53000` had taken a lock, and its error was confirmed.
+  That raised the floor to a log that never became durable, and `test/log/test_hung_disks_stop_reads.py` lost its reads. While the log stands still, the observer now waits and is refused in place of the readers.
 - At first `nextval` and all of `pg_catalog` counted as looks. A schema change that is not durable holds up all sessions once the floor has passed it, so reading `pg_class` during an outage stopped
   logins, and `UndurableSchema.ItHoldsUpOnlyThoseWhoUseWhatHasChanged` failed. Tables of the catalog follow the snapshot, and need no rule. A number from `nextval` is no sign of anybody's end.
 - The transaction in which a sequence stores its counter raised the floor too. It is exempt now, as is the monitor of lock waits (`src/txn/api/housekeeping.h`). So `status` and the metrics are no such sign either.

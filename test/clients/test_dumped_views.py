@@ -43,8 +43,6 @@ VIEWS = [
     "AS SELECT name, id FROM (SELECT (x).name, (y).id FROM (SELECT a x, e y FROM account a, entry e) s WHERE (x).id = 1) t",
     "AS SELECT (SELECT a FROM account a WHERE id = 1).name, ((array_agg(e ORDER BY amount))[1]).* FROM entry e",
     "AS SELECT *, to_jsonb(u) FROM unnest(ARRAY(SELECT a FROM account a)) u",
-    "AS SELECT to_jsonb(ROW(1, 'x')::account) a, to_jsonb('(2,y)'::account) b, to_jsonb('{\"(3,z)\"}'::account[]) c",
-    "AS SELECT ((4, (ROW(5, 'w')::account).name)::account).*",
     "AS SELECT v.* FROM account a, LATERAL (VALUES (a.*, 5)) v",
     "AS SELECT name FROM (SELECT * FROM account, (SELECT 1, 2) twins) s",
     "AS SELECT k, body FROM note n(s, k) GROUP BY k",

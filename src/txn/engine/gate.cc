@@ -122,8 +122,12 @@ Status Gate::confirm_once(const Interrupt* interrupt) {
 
 Receipt Gate::take_receipt() {
   if (unconfirmed_commit_begun_at_) ++receipts_with_commits_;
-  return {.seen = dependency_or(engine_.tail().durable()),
-          .observed = observed(),
+  const Lsn observation = observed();
+  // G8 without the floor. While the log stands still, a floor would never become durable, and one refused writer
+  // would stop every read of the pages that are stuck (P4). So the observer waits instead, and is told nothing.
+  const bool must_wait = observation != no_lsn && engine_.tail().away_since() <= io::recent_time();
+  return {.seen = dependency_or(std::max(engine_.tail().durable(), must_wait ? observation : no_lsn)),
+          .observed = observation,
           .asked_at = std::exchange(unanswered_since_, std::nullopt).value_or(io::recent_time()),
           .commit_begun_at = std::exchange(unconfirmed_commit_begun_at_, std::nullopt)};
 }
