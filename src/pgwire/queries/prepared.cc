@@ -43,7 +43,7 @@ void Prepared::cache(std::string_view name, std::shared_ptr<sql::Statement> stat
 void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement) {
   if (!name.empty()) {
     profiles_.change(
-        [&](sql::SessionProfile& next) { next.parsed.set(std::string(name), statement->definition()); });
+        [&](sql::SessionProfile& next) { next.parsed.set(sql::SharedName(name), statement->definition()); });
   }
   cache(name, std::move(statement));
 }

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -30,8 +31,23 @@ struct StatementDefinition {
   std::optional<LiteralTime> literal_time = {};  // For literals such as 'today'.
 };
 
+// Each change of a PersistentMap copies the keys on its path, and a client's name may be as long as a message.
+// Closing statements would then take memory, just when a connection that is over its share must be allowed to.
+class SharedName {
+ public:
+  explicit SharedName(std::string_view name) : name_(std::make_shared<const std::string>(name)) {}
+
+  bool operator==(std::string_view other) const { return *name_ == other; }
+  bool operator==(const SharedName& other) const { return *name_ == *other.name_; }
+  auto operator<=>(std::string_view other) const { return std::string_view(*name_) <=> other; }
+  auto operator<=>(const SharedName& other) const { return *name_ <=> *other.name_; }
+
+ private:
+  std::shared_ptr<const std::string> name_;
+};
+
 struct SessionProfile {
-  using Statements = PersistentMap<std::string, std::shared_ptr<const StatementDefinition>>;
+  using Statements = PersistentMap<SharedName, std::shared_ptr<const StatementDefinition>>;
   using LockCounts = PersistentMap<AdvisoryLock, uint64_t>;
 
   // What committed transactions have set, the role included. Null at first.

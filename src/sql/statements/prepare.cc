@@ -109,7 +109,7 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
     const std::string name(statement.name);
     session.prepared_queries[name] =
         std::make_shared<PreparedQuery>(PreparedQuery{definition, tree, statement.statement, plan, time});
-    session.profiles.change([&](SessionProfile& next) { next.prepared.set(name, definition); });
+    session.profiles.change([&](SessionProfile& next) { next.prepared.set(SharedName(name), definition); });
   });
 }
 
