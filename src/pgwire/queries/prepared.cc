@@ -42,6 +42,7 @@ void Prepared::cache(std::string_view name, std::shared_ptr<sql::Statement> stat
 
 void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement) {
   if (!name.empty()) {
+    closings_.push_back({std::string(name), /*was_known=*/false});
     profiles_.change(
         [&](sql::SessionProfile& next) { next.parsed.set(sql::SharedName(name), statement->definition()); });
   }
@@ -59,7 +60,9 @@ bool Prepared::remove(std::string_view name) {
 
 void Prepared::close_statement(std::string_view name) {
   const bool was_known = remove(name);
-  if (was_known || !name.empty()) closings_.push_back({std::string(name), was_known});
+  // A Close is never refused, so one of a name that no refusal can bring back must take no memory.
+  if (was_known || profiles_.answered().parsed.contains(name))
+    closings_.push_back({std::string(name), was_known});
 }
 
 bool Prepared::deallocate(std::string_view name) {
