@@ -207,7 +207,8 @@ void Pool::roll_back(Client& client) {
 }
 
 Status Pool::ensure_connected(Client& client) {
-  if (client.link && connector_.is_outdated(*client.link)) disconnect(client);
+  // Requests that are still in flight get their answers first, or fail with the link.
+  if (client.link && client.in_flight.empty() && connector_.is_outdated(*client.link)) disconnect(client);
   while (!client.link) {
     // Unbounded: every login has a deadline.
     RETURN_IF_ERROR(logins_.acquire(io::no_deadline));
@@ -238,6 +239,7 @@ Status Pool::try_to_connect(Client& client) {
 }
 
 void Pool::disconnect(Client& client) {
+  CHECK(client.in_flight.empty());  // Or they would be given the answers to the next connection's requests.
   client.failed_host = client.link->host;
   client.link.reset();
   --connected_;
