@@ -524,6 +524,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A restored slot of 0.3.0 outlived the death of the first primary](feed-restored-slot-and-a-late-kill.md) |
 |  | [An old slot skipped writes that had left no omission](feed-writes-without-an-omission.md) |
 |  | [A stream from `pg_current_wal_lsn()` skipped changes](../one-scale-of-positions.md) |
+|  | [Closing names that meant nothing took any amount of memory](clients-close-of-unknown-names.md) |
+|  | [The load generator reported losses that the database had not caused](load-generator-shifted-replies.md) |
 
 ## Security
 
