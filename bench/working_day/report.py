@@ -33,6 +33,8 @@ def plot(runs, path):
     figure, panels = pyplot.subplots(rows, columns, figsize=(3 * columns + 1, 2.2 * rows + 0.6), sharey=True, squeeze=False,
                                      layout="constrained")
     for run in runs:
+        if not run["timeline"]:  # Under a backlog, no payment that was due beside a short job may have ended yet.
+            continue
         panel, color = panels.flat[jobs.index(run["job"])], f"C{rates.index(run['rate'])}"
         times, p99s, longest = zip(*run["timeline"])
         panel.plot(times, p99s, color=color, linewidth=1.2, label=f"p99 at {run['rate']:,} a second")

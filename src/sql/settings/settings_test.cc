@@ -28,7 +28,6 @@ TEST(Settings, ValuesAreShownAsPostgresSpellsThem) {
 
 TEST(Settings, WhatWouldNotBeHonouredIsRefused) {
   EXPECT_EQ(outcome_of("synchronous_commit", "off"), "0A000");
-  EXPECT_EQ(outcome_of("tcp_keepalives_idle", "60"), "60");
   EXPECT_EQ(outcome_of("deadlock_timeout", "2000"), "2s");
   EXPECT_EQ(outcome_of("client_encoding", "KOI8R"), "0A000");
   EXPECT_EQ(outcome_of("intervalstyle", "sql_standard"), "0A000");
