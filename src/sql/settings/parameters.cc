@@ -90,7 +90,9 @@ std::optional<int64_t> parse_quantity(std::string_view text, std::span<const Uni
 
 std::string quantity(const Parameter& parameter, std::string_view value, std::span<const Unit> units) {
   const auto parsed = parse_quantity(value, units, parameter.unit_kb);
-  if (!parsed || static_cast<double>(*parsed) < parameter.least) invalid(parameter, value);
+  if (!parsed || static_cast<double>(*parsed) < parameter.least ||
+      static_cast<double>(*parsed) > parameter.most)
+    invalid(parameter, value);
   if (*parsed == 0) return "0";
   const auto size = [](const Unit& unit) { return static_cast<int64_t>(unit.size); };
   const auto unit = std::ranges::find_if(units, [&](const Unit& unit) { return *parsed % size(unit) == 0; });

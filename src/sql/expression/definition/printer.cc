@@ -62,6 +62,15 @@ bool needs_brackets(const Term& term, const Term& parent) {
   }
 }
 
+// For the fields of a ROW. PostgreSQL writes NULL::unknown there, which we could not read back.
+std::vector<TermPointer> with_bare_nulls(std::vector<TermPointer> fields) {
+  for (TermPointer& field : fields) {
+    if (field->kind == TermKind::null && field->type.is(TypeId::unknown))
+      field = std::make_shared<Term>(Term{TermKind::word, TypeId::unknown, "NULL"});
+  }
+  return fields;
+}
+
 class Printer {
  public:
   explicit Printer(Brackets brackets) : has_all_brackets_(brackets == Brackets::all) {}
@@ -82,7 +91,8 @@ class Printer {
         out_ += term.text;
         return;
       case call:
-        return print_list(term.text + "(", term.arguments,
+        return print_list(term.text + "(",
+                          term.text == "ROW" ? with_bare_nulls(term.arguments) : term.arguments,
                           term.type_name.empty() ? ")" : ")::" + term.type_name);
       case labelled:
         return print_list(term.text, term.arguments, "");
@@ -186,7 +196,7 @@ class Printer {
   bool print_bare_literal(const Term& term) {
     if (term.kind == null) {
       out_ += "NULL";
-      return term.type.is(TypeId::unknown);  // PostgreSQL adds ::unknown, which we could not read back.
+      return false;
     }
     if (term.type.is(TypeId::boolean)) {
       out_ += term.text == "t" ? "true" : "false";
