@@ -91,6 +91,9 @@ All figures below were taken on a 32-core machine with a load average of 35 to 9
 The last row is a cost to a build from nothing. There are 162 units in place of 106, and the planner's eight take 154 CPU-seconds together.
 A batch of tests likewise makes the edit of one test slower: 17 to 32 CPU-seconds, against 5 to 20 for a file alone.
 
+The first whole run was not a clean measurement. Fault tests and two more runs of the differential tests shared the machine, and most caches were cold.
+The optimised build took 2:15, the tests on clusters 12:30 with 20 workers, and clang-tidy 19:28 on its eight cores. The queue was still busy after 26 minutes, so the aim of 17 is not shown.
+
 ### Which tests have threads
 
 - **A list or a mark** was rejected, because a new test would escape by default.
