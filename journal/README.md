@@ -210,7 +210,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [Waits when nodes fail, run by run](fault-results.md)
 - [The verdict on each promise, check by check](verdicts.md)
 - [Further figures of 0.3.0](figures-of-0.3.0.md)
-| [How fast is 0.5.0?](figures-of-0.5.0.md) | 443,000 a second from a client that pipelines, and 333,000 from pgbench |
+- [The figures of 0.5.0](figures-of-0.5.0.md)
 - [What the fixes of 0.4.0 cost the main job](cost-of-the-fixes-of-0.4.0.md)
 
 ## The five trade-offs
