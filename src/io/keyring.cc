@@ -9,6 +9,7 @@
 #include <map>
 #include <sstream>
 
+#include "base/check.h"
 #include "base/ids.h"
 
 namespace spillway::io {
@@ -51,7 +52,7 @@ std::string Keyring::to_text() const {
   std::string text =
       fmt::format("{} {} {}", format_and_version, name_of(principal_), to_base64(bytes_of(seed_)));
   for (const Principal each : all_principals) {
-    text += fmt::format(" {} {}", name_of(each), to_base64(bytes_of(public_keys_[raw(each)])));
+    if (knows(each)) text += fmt::format(" {} {}", name_of(each), to_base64(bytes_of(keys_of(each))));
   }
   return text;
 }
@@ -72,6 +73,7 @@ Result<Keyring> Keyring::parse(std::string_view text) {
   ASSIGN_OR_RETURN(const Digest seed, decode<Digest>(seed_text));
   Keyring keyring(*principal, seed);
   for (const Principal each : all_principals) {
+    if (each == Principal::gateway && !listed.contains(name_of(each))) continue;
     ASSIGN_OR_RETURN(keyring.public_keys_[raw(each)], decode<PublicKeys>(listed[std::string(name_of(each))]));
   }
   if (keyring.public_keys_[raw(*principal)] != keyring.own_public_keys()) {
@@ -82,16 +84,20 @@ Result<Keyring> Keyring::parse(std::string_view text) {
 
 bool Keyring::is_meant_by(std::string_view text) { return text.starts_with(format_name); }
 
-const PublicKey& Keyring::agreement_key_of(Principal principal) const {
-  return public_keys_.at(raw(principal)).agreement;
+bool Keyring::knows(Principal principal) const { return public_keys_.at(raw(principal)).has_value(); }
+
+const Keyring::PublicKeys& Keyring::keys_of(Principal principal) const {
+  const std::optional<PublicKeys>& keys = public_keys_.at(raw(principal));
+  CHECK(keys.has_value());
+  return *keys;
 }
 
-const PublicKey& Keyring::signing_key_of(Principal principal) const {
-  return public_keys_.at(raw(principal)).signing;
-}
+const PublicKey& Keyring::agreement_key_of(Principal principal) const { return keys_of(principal).agreement; }
+
+const PublicKey& Keyring::signing_key_of(Principal principal) const { return keys_of(principal).signing; }
 
 bool Keyring::is_signed_by(Principal signer, Bytes message, Bytes signature) const {
-  return SigningKey::verify(signing_key_of(signer), message, signature);
+  return knows(signer) && SigningKey::verify(signing_key_of(signer), message, signature);
 }
 
 Digest Keyring::secret_for(std::string_view purpose) const { return derive_key(bytes_of(seed_), purpose); }

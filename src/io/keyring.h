@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -24,6 +25,9 @@ class Keyring {
   static bool is_meant_by(std::string_view text);
 
   Principal principal() const { return principal_; }
+
+  // A file that is older than gateways lacks their public keys. The calls that return a key need this to hold.
+  bool knows(Principal principal) const;
 
   const AgreementKey& agreement_key() const { return agreement_key_; }
   const PublicKey& agreement_key_of(Principal principal) const;
@@ -47,11 +51,13 @@ class Keyring {
   Keyring(Principal principal, const Digest& seed);
   PublicKeys own_public_keys() const { return {agreement_key_.public_key(), signing_key_.public_key()}; }
 
+  const PublicKeys& keys_of(Principal principal) const;
+
   Principal principal_;
   Digest seed_;
   AgreementKey agreement_key_;
   SigningKey signing_key_;
-  std::array<PublicKeys, all_principals.size()> public_keys_{};
+  std::array<std::optional<PublicKeys>, all_principals.size()> public_keys_{};
 };
 
 }  // namespace spillway::io

@@ -62,6 +62,9 @@ constexpr Grant grant_of(Right right) {
       return {"ask the primary for the end of its log", {database}};
     case Right::offer_tunnel:
       return {"offer a way to other storage nodes", {database}};
+    case Right::carry_clients:
+      // By itself this opens nothing. The primary checks the password of each client (R19).
+      return {"carry clients to the primary", {gateway}};
     case Right::ask_status:
       return {"ask a node how it is", {database, storage, memory, administrator, backup}};
   }
@@ -102,6 +105,10 @@ std::optional<ServiceRule> rule_for(Service service) {
       return {{database, Right::serve_reads}};
     case Service::tunnel:
       return {{storage, Right::offer_tunnel}};
+    case Service::trunk:
+      return {{database, Right::carry_clients}};
+    case Service::status_of_gateway:
+      return {{gateway, Right::ask_status}};
     case Service::status_of_database:
       return {{database, Right::ask_status}};
     case Service::status_of_storage:
@@ -123,8 +130,8 @@ Status check_right(std::optional<Principal> principal, Right right) {
 }
 
 std::string_view name_of(Principal principal) {
-  constexpr std::array<std::string_view, all_principals.size()> names = {"database", "storage", "memory",
-                                                                         "administrator", "backup"};
+  constexpr std::array<std::string_view, all_principals.size()> names = {
+      "database", "storage", "memory", "administrator", "backup", "gateway"};
   return names.at(raw(principal));
 }
 

@@ -12,10 +12,11 @@
 namespace spillway::io {
 
 // The role that a process proves with its credentials. All processes of one role share them.
-enum class Principal : uint8_t { database, storage, memory, administrator, backup };
+enum class Principal : uint8_t { database, storage, memory, administrator, backup, gateway };
 
-inline constexpr std::array all_principals = {Principal::database, Principal::storage, Principal::memory,
-                                              Principal::administrator, Principal::backup};
+inline constexpr std::array all_principals = {Principal::database, Principal::storage,
+                                              Principal::memory,   Principal::administrator,
+                                              Principal::backup,   Principal::gateway};
 
 // What the caller wants from the node, so that one port can serve them all.
 enum class Service : uint16_t {
@@ -36,7 +37,9 @@ enum class Service : uint16_t {
   witness_in_database = 23,
   witness_in_storage = 24,
   read_barrier = 25,
+  status_of_gateway = 26,
   tunnel = 30,
+  trunk = 40,
 };
 
 // Each service is opened by one right. A kind of request that needs more has a right of its own, which
@@ -62,6 +65,7 @@ enum class Right : uint8_t {
   use_witness,
   serve_reads,
   offer_tunnel,
+  carry_clients,
 };
 
 struct ServiceRule {

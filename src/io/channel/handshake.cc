@@ -6,7 +6,7 @@
 //   2      The service that the caller wants (log, pages, memory, control, ...); 0 from the server
 //   1      1 if this end uses TLS. The two must be equal
 //   1      1 if this end has a secret. The two must be equal
-//   1      Its role: 0 database, 1 storage, 2 memory, 3 administrator, 4 backup
+//   1      Its role: 0 database, 1 storage, 2 memory, 3 administrator, 4 backup, 5 gateway
 //   1      1 if it wants encryption: the server's address or its own is beyond loopback, or it was told to
 //   8      Cluster id. The two must be equal
 //   8      A random number
@@ -86,7 +86,8 @@ Result<T> receive(Socket& socket, Deadline deadline) {
 }
 
 // Both ends send first, so that each can say what is wrong with the other.
-Result<Greeting> exchange_greetings(Socket& socket, const Greeting& ours, Deadline deadline) {
+Result<Greeting> exchange_greetings(const Credentials& credentials, Socket& socket, const Greeting& ours,
+                                    Deadline deadline) {
   RETURN_IF_ERROR(socket.write(bytes_of(ours), deadline));
   ASSIGN_OR_RETURN(const Greeting theirs, receive<Greeting>(socket, deadline));
   if (theirs.magic != magic) return error(Code::invalid_argument, "the peer is not a Spillway node");
@@ -108,6 +109,12 @@ Result<Greeting> exchange_greetings(Socket& socket, const Greeting& ours, Deadli
   }
   if (raw(theirs.principal) >= all_principals.size()) {
     return error(Code::not_permitted, "the peer has a role that this version does not know");
+  }
+  if (credentials.keyring && !credentials.keyring->knows(theirs.principal)) {
+    return error(
+        Code::not_permitted,
+        "the --secret-file of this node is older than the role {}; make it again with `spillway credentials`",
+        name_of(theirs.principal));
   }
   return theirs;
 }
@@ -219,7 +226,8 @@ Status request(Environment& environment, std::unique_ptr<Socket>& socket, const 
   Greetings greetings{.caller = make_greeting(environment, cluster, service, called)};
   if (const auto& keyring = environment.credentials().keyring)
     greetings.caller.ticket = ticket_for(*keyring, greetings.caller, called);
-  ASSIGN_OR_RETURN(greetings.server, exchange_greetings(*socket, greetings.caller, deadline));
+  ASSIGN_OR_RETURN(greetings.server,
+                   exchange_greetings(environment.credentials(), *socket, greetings.caller, deadline));
   if (const auto& tls = environment.credentials().tls)
     RETURN_IF_ERROR(tls->connect(socket, called.host, deadline));
   Exchange exchange(environment.credentials(), Side::initiator, greetings, socket, deadline);
@@ -278,7 +286,8 @@ Result<Caller> grant_service(Environment& environment, std::unique_ptr<Socket>& 
                              absl::FunctionRef<bool(Service)> is_offered,
                              absl::FunctionRef<void(bool has_ticket)> on_greeting, Deadline deadline) {
   Greetings greetings{.server = make_greeting(environment, cluster, Service{}, listening)};
-  ASSIGN_OR_RETURN(greetings.caller, exchange_greetings(*socket, greetings.server, deadline));
+  ASSIGN_OR_RETURN(greetings.caller,
+                   exchange_greetings(environment.credentials(), *socket, greetings.server, deadline));
   const std::optional<Keyring>& keyring = environment.credentials().keyring;
   on_greeting(keyring && greetings.caller.ticket == ticket_for(*keyring, greetings.caller, listening));
   if (const auto& tls = environment.credentials().tls) RETURN_IF_ERROR(tls->accept(socket, deadline));

@@ -318,5 +318,17 @@ TEST(Keyring, ARolesFileSignsOnlyForThatRoleAndIsRefusedIfAltered) {
   EXPECT_CODE(Keyring::parse(text.substr(0, text.size() - 10)), Code::invalid_argument);
 }
 
+TEST(Keyring, AFileFromBeforeGatewaysServesAllOtherRoles) {
+  std::string text = Keyring::derive("right", Principal::database).to_text();
+  text.erase(text.find(" gateway "));
+  const Keyring old = must(Keyring::parse(text));
+  EXPECT_EQ(old.to_text(), text);
+  EXPECT_TRUE(old.is_signed_by(Principal::memory, "words",
+                               Keyring::derive("right", Principal::memory).sign("words")));
+  EXPECT_FALSE(old.knows(Principal::gateway));
+  EXPECT_FALSE(old.is_signed_by(Principal::gateway, "words",
+                                Keyring::derive("right", Principal::gateway).sign("words")));
+}
+
 }  // namespace
 }  // namespace spillway::io
