@@ -90,6 +90,12 @@ class Network {
 
   // Does not suspend, so an ordinary thread may call it too.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address) = 0;
+  // For a server that is replaced while it runs. Its successor may listen at the same address meanwhile.
+  virtual Result<std::unique_ptr<Listener>> listen_shared(const Address& address) { return listen(address); }
+  // On a Unix socket, which it takes over from any predecessor. Callers have a loopback address and no port.
+  virtual Result<std::unique_ptr<Listener>> listen_at_path(const std::string& path) {
+    return error(Code::invalid_argument, "cannot listen at {}: this machine has no Unix sockets", path);
+  }
   virtual Result<std::unique_ptr<Socket>> connect(const Address& address, Deadline deadline) = 0;
   // With a number for its host. Where machines have only names, the address itself.
   virtual Result<Address> look_up(const Address& address, Deadline /*deadline*/) { return address; }
