@@ -12,7 +12,7 @@ include(cmake/targets.cmake)
 enable_testing()
 
 # From the bottom up: a layer may use only those before it.
-foreach(layer base io page log storage backup memory pool btree txn sql pgwire cluster cli)
+foreach(layer base io page log storage backup memory pool btree txn sql pgwire gateway cluster cli)
   add_subdirectory(src/${layer})
 endforeach()
 

@@ -1,0 +1,1 @@
+spillway_library(gateway LINKS spillway_pgwire TEST_LINKS spillway_pgwire_testing spillway_io_testing)
