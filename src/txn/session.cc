@@ -103,6 +103,9 @@ Result<Lsn> Session::place(Committer::Locks locks) {
     if (!placed.ok() || *placed != no_lsn) return placed;
   }
   RETURN_IF_ERROR(reader_.validate_at_snapshot());
+  if (committer_.requires_outcome()) [[unlikely]] {
+    return committer_.place_outcome_alone();
+  }
   return no_lsn;
 }
 
@@ -112,6 +115,7 @@ void Session::rollback() {
   large_place_.reset();
   reader_.end_transaction();
   writer_.forget_rows();
+  committer_.require_outcome(false);
   savepoints_.clear();
 }
 

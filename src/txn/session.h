@@ -27,6 +27,7 @@ class Session {
   Context& context() { return context_; }
   Reader& reader() { return reader_; }
   Writer& writer() { return writer_; }
+  Committer& committer() { return committer_; }
 
   void preload() const;
 

@@ -13,7 +13,8 @@
 
 namespace spillway::sql {
 
-// The first byte of a key. seal.h uses 'g', 'h', 'o', 'u' and 'x', and the seals of 0.2.0 had 'k' and 'z'.
+// The first byte of a key. seal.h uses 'g', 'h', 'o', 'u' and 'x', txn/outcomes uses 'q',
+// and the seals of 0.2.0 had 'k' and 'z'.
 enum class RecordKind : char {
   counter = 'c',
   object = 'd',

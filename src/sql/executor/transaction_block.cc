@@ -7,6 +7,7 @@
 #include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
+#include "txn/outcomes/recording.h"
 
 namespace spillway::sql {
 
@@ -97,6 +98,7 @@ Status TransactionBlock::commit_and_notify(Notifier& notifier) {
     has_unconfirmed_channel_change_ = true;
     is_published = true;
   };
+  if (notifier.has_notifications()) txn::require_outcome(transaction_);
   RETURN_IF_ERROR(commit_writes(publish));
   if (!is_published) publish(seen);
   return {};

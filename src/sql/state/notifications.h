@@ -91,6 +91,7 @@ class Notifier {
   // It takes effect if the transaction commits. To unlisten, an empty channel stands for all.
   void request(Verb verb, std::string_view channel, std::string_view payload = {});
   size_t requests() const { return requests_.size(); }
+  bool has_notifications() const { return !distinct_.empty(); }
   using Mark = size_t;
   Mark mark() const { return requests(); }
   void roll_back_to(Mark count);

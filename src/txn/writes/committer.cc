@@ -4,6 +4,7 @@
 
 #include "io/tasks/preemption.h"
 #include "txn/context/numbered_row.h"
+#include "txn/context/outcome_row.h"
 #include "txn/reads/folded_rows.h"
 #include "txn/writes/commit_batch.h"
 
@@ -206,13 +207,24 @@ void Committer::announce_changes(Mutations& mutations) {
   }
 }
 
-Result<Lsn> Committer::write(std::span<const btree::Mutation> mutations, std::optional<Lsn> validate_since,
-                             Locks locks) {
+Result<Lsn> Committer::place_outcome_alone() {
+  if (outcome_row_ == nullptr) return no_lsn;
+  ASSIGN_OR_RETURN(const btree::Mutation outcome, outcome_row_->make_mutation(context_.forest()));
+  return context_.store().write({&outcome, 1}, io::no_deadline);  // Unbounded: K3.
+}
+
+Result<Lsn> Committer::write(Mutations& mutations, std::optional<Lsn> validate_since, Locks locks) {
+  if (outcome_row_ != nullptr && !mutations.empty()) {  // K4.
+    ASSIGN_OR_RETURN(const btree::Mutation outcome, outcome_row_->make_mutation(context_.forest()));
+    // The last place is for the hottest row (SB3 in btree/short_batch.h).
+    mutations.insert(mutations.begin(), outcome);
+  }
   if (context_.reads().empty()) validate_since.reset();
   if (locks == Locks::may_go && !validate_since && changes_.empty() && !mutations.empty()) [[likely]] {
     const Lsn end = try_to_commit_in_batch(context_, mutations, [this](Lsn at) { note_erasures(at); });
     if (end != no_lsn) return end;
   }
+  if (outcome_row_ != nullptr) outcome_row_->forget_leaf();
   ASSIGN_OR_RETURN(const Lsn end, validate_and_write(mutations, validate_since));
   note_erasures(end);
   return end;

@@ -4,6 +4,7 @@
 //       instead: the staged tree becomes the base if that is empty, and otherwise an overlay.
 //   K3. A commit that has begun is finished, so its waits for pages, frames and the log have no deadline.
 //       Each of those fails by itself within seconds if storage is away or full.
+//   K4. If it has an outcome row, every group that it writes has that too (OC1 in outcomes/outcomes.h).
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -17,6 +18,8 @@
 
 namespace spillway::txn {
 
+class OutcomeRow;
+
 class Committer {
  public:
   explicit Committer(Context& context) : context_(context) {}
@@ -26,6 +29,13 @@ class Committer {
   // On success, returns the position after the commit, or no_lsn if it was empty. On failure, nothing is
   // committed. With a snapshot, it is a conflict if anything in the read set has changed since.
   Result<Lsn> place(std::optional<Lsn> validate_since, Locks locks);
+
+  void set_outcome_row(OutcomeRow* row) { outcome_row_ = row; }
+  // For the open transaction, even if it writes nothing.
+  void require_outcome(bool is_required) { requires_outcome_ = is_required; }
+  bool requires_outcome() const { return requires_outcome_; }
+  // In a group of its own. no_lsn if it has no such row.
+  Result<Lsn> place_outcome_alone();
 
   // Until this is called, a newcomer still finds the trees that the commit has dropped, and waits for their
   // locks. Otherwise it would hear that a table's tree is gone before it can learn which has taken its place.
@@ -59,8 +69,7 @@ class Committer {
   };
 
   Result<Lsn> attempt(std::optional<Lsn> validate_since, Locks locks);
-  Result<Lsn> write(std::span<const btree::Mutation> mutations, std::optional<Lsn> validate_since,
-                    Locks locks);
+  Result<Lsn> write(Mutations& mutations, std::optional<Lsn> validate_since, Locks locks);
   Status plan(Draft& draft, Mutations& mutations);
   Result<bool> may_become_base(const Draft& draft);
   Result<bool> is_empty(const Tree& tree);
@@ -74,8 +83,10 @@ class Committer {
   void abandon(const TreeChange& change);
 
   Context& context_;
+  OutcomeRow* outcome_row_ = nullptr;
   size_t row_bytes_ = 0;  // Of the last attempt.
   bool was_staged_ = false;
+  bool requires_outcome_ = false;
   std::vector<TreeChange> changes_;
   BumpAllocator catalog_bytes_;
   std::vector<TreeHandle> overlaid_trees_;
