@@ -83,6 +83,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What leaves the local cache?](replacement.md) | Pages on probation, before any that have proved hot |
 | [How large is the frame of a slice?](small-frames.md) | As large as the slice, in slabs that the clock sweeps |
 | [How do readers share a root page?](page-latch.md) | Without writing to its latch |
+| [Must a memory node restart empty?](kept-pages.md) | No: its pages can lie in shared memory |
 | [Huge pages or small ones?](first-touch.md) | Small ones, for memory that grows under load |
 
 ## Trees and transactions

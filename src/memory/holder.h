@@ -7,7 +7,7 @@
 
 namespace spillway::memory {
 
-// Where a page's remote copy is: a node, and which of that node's lives. A restart thus disowns
+// Where a page's remote copy is: a node, and which of that node's lives. An empty restart thus disowns
 // all of a node's copies without a visit to any of them. It is only a hint, for no copy is used
 // unverified (R2), and that is why a few bits are enough to count the lives.
 class Holder {

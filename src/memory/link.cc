@@ -141,7 +141,10 @@ Status Link::greet(io::Channel& channel, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
   RETURN_IF_ERROR(refusal_in(message));
   ASSIGN_OR_RETURN(const Welcome welcome, read_greeting<Welcome>(message, MessageKind::welcome));
-  if (std::exchange(incarnation_, welcome.incarnation) != welcome.incarnation) holder_ = holder().next_life();
+  // One that has kept its pages is like one that was cut off. If they were disowned, all their misses would go
+  // to storage, and no redo would follow them, until the inventory had listed them again.
+  const std::optional<Incarnation> known = std::exchange(incarnation_, welcome.incarnation);
+  if (known != welcome.incarnation && known != welcome.predecessor) holder_ = holder().next_life();
   note_occupancy(welcome.occupancy);
   spdlog::debug("memory node {} is up, with {} pages", channel.peer(), welcome.occupancy.held_pages);
   return {};

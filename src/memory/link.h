@@ -51,7 +51,7 @@ struct LinkContext {
 
 class Link {
  public:
-  // `holder` names the node for as long as it has that incarnation.
+  // `holder` names the node for as long as it has the pages of that incarnation.
   Link(LinkContext& context, Holder holder, std::optional<Incarnation> incarnation, size_t worker);
 
   void stop() { tasks_.cancel_and_join(); }

@@ -38,16 +38,20 @@ Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const No
   const size_t stranger_bytes = 4 * MiB + options.capacity_bytes / 32;
   ASSIGN_OR_RETURN(auto server,
                    io::ChannelServer::listen(environment, options.listen, options.cluster, stranger_bytes));
-  return std::unique_ptr<Node>(new Node(environment, options, std::move(server)));
+  auto segment = options.open_segment ? options.open_segment(SegmentLayout(capacity_pages).bytes) : nullptr;
+  return std::unique_ptr<Node>(new Node(environment, options, std::move(segment), std::move(server)));
 }
 
-Node::Node(io::Environment& environment, const NodeOptions& options,
+Node::Node(io::Environment& environment, const NodeOptions& options, std::shared_ptr<Segment> segment,
            std::unique_ptr<io::ChannelServer> server)
-    : service_(Incarnation{environment.random()}, options.capacity_bytes / page::page_bytes),
+    : service_(Incarnation{environment.random()}, options.capacity_bytes / page::page_bytes,
+               std::move(segment)),
       sender_(environment, options.cluster,
               [this](auto pages, io::Deadline, auto& images) { return read_images(pages, images); }),
       server_(std::move(server)),
       tasks_(environment) {
+  if (const uint64_t kept = service_.occupancy().held_pages; kept > 0)
+    spdlog::info("going on with {} pages that were kept", kept);
   server_->serve_on(
       /*worker=*/0, io::Service::memory, [this](io::Channel& channel) { serve_primary(channel); },
       channel_limits);
@@ -81,7 +85,7 @@ Result<Node::Primary> Node::greet(io::Channel& channel) {
     channel.try_send({.type = io::type_of(MessageKind::welcome), .payload = bytes_of(welcome)});
     return Primary{hello.epoch, lineage.current(), is_guest};
   }
-  if (io::now() - last_served_ > fence_time_limit) service_.forget_epoch();
+  if (io::now() - std::max(last_served_, started_) > fence_time_limit) service_.forget_epoch();
   ASSIGN_OR_RETURN(const Welcome welcome, service_.greet(hello, lineage));
   last_served_ = io::now();
   channel.try_send({.type = io::type_of(MessageKind::welcome), .payload = bytes_of(welcome)});

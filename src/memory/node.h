@@ -1,7 +1,8 @@
-// Node is a memory node: a Service behind a port. It has no disk, so it starts empty, and stops by
+// Node is a memory node: a Service behind a port. It has no disk, so it starts with what is in its segment, and stops by
 // being destroyed. One worker is all that it needs. Any thread may call it.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/latch.h"
@@ -16,6 +17,8 @@ struct NodeOptions {
   io::Address listen;
   ClusterId cluster{};
   uint64_t capacity_bytes = 0;
+  // Gives the memory for its pages, with whatever an earlier node has left there. Without it they are private.
+  std::function<std::shared_ptr<Segment>(size_t bytes)> open_segment;
 };
 
 class Node {
@@ -38,7 +41,8 @@ class Node {
     bool is_guest = false;
   };
 
-  Node(io::Environment& environment, const NodeOptions& options, std::unique_ptr<io::ChannelServer> server);
+  Node(io::Environment& environment, const NodeOptions& options, std::shared_ptr<Segment> segment,
+       std::unique_ptr<io::ChannelServer> server);
 
   void serve_primary(io::Channel& channel);
   Result<Primary> greet(io::Channel& channel);
@@ -51,6 +55,7 @@ class Node {
 
   mutable Latch latch_;
   Service service_;
+  const io::Instant started_ = io::now();
   io::Instant last_served_;              // A primary, of the newest epoch.
   std::vector<io::Channel*> primaries_;  // Oldest first. Only worker 0 uses it.
   io::Mutex background_turn_;

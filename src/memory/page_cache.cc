@@ -16,11 +16,40 @@ constexpr size_t bytes_populated_at_once = 512 * KiB;
 
 }  // namespace
 
-PageCache::PageCache(size_t capacity_pages)
-    : capacity_(capacity_pages), memory_(capacity_pages * sizeof(Slot), Growth::gradual) {
-  CHECK(capacity_pages > 0);
+PageCache::PageCache(size_t capacity_pages, std::shared_ptr<Segment> segment)
+    : capacity_(capacity_pages),
+      layout_(capacity_pages),
+      segment_(segment ? std::move(segment) : std::make_shared<Segment>(layout_.bytes)),
+      header_(*reinterpret_cast<SegmentHeader*>(segment_->data())),
+      owners_(reinterpret_cast<uint64_t*>(segment_->data() + SegmentLayout::owners_offset)),
+      slots_(reinterpret_cast<Slot*>(segment_->data() + layout_.slots_offset)) {
+  CHECK(capacity_pages > 0 && segment_->size() == layout_.bytes);
   // A refill brings millions of pages in minutes, and each time the index doubled, all fetches would wait.
   index_.reserve(capacity_pages);
+  if (header_.version == SegmentHeader::current_version && header_.capacity_pages == capacity_ &&
+      header_.touched_slots <= capacity_) {
+    adopt_pages();
+  } else {
+    format_segment();
+  }
+}
+
+void PageCache::format_segment() {
+  segment_->release(0, layout_.bytes);
+  header_ = {.version = SegmentHeader::current_version, .capacity_pages = capacity_};
+}
+
+// It reads only the owners. A look at 8 million pages would take as many faults.
+void PageCache::adopt_pages() {
+  is_in_use_.resize(header_.touched_slots);
+  was_used_lately_.resize(header_.touched_slots);
+  for (size_t index = 0; index < touched_slots(); ++index) {
+    is_in_use_[index] = owners_[index] != SegmentLayout::no_owner && owners_[index] != header_.page_in_hand &&
+                        index_.emplace(owner_of(index), &slot(index)).second;
+    if (is_in_use_[index]) continue;
+    owners_[index] = SegmentLayout::no_owner;
+    free_slots_.push_back(&slot(index));
+  }
 }
 
 CheckedPage* PageCache::find(PageId id) {
@@ -50,13 +79,14 @@ CheckedPage& PageCache::find_or_create(PageId id) {
 
 PageCache::Slot& PageCache::insert(PageId id) {
   if (const std::optional<size_t> victim = size() == capacity_ ? probation_.choose_victim() : std::nullopt) {
-    erase(slot(*victim).owner);
+    erase(owner_of(*victim));
     ++evictions_;
   }
   Slot& taken = take_slot();
   probation_.remove(index_of(taken));
   is_in_use_[index_of(taken)] = true;
-  taken.owner = id;
+  owners_[index_of(taken)] = SegmentLayout::owner_for(id);
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // The slot is in hand before its content changes.
   was_used_lately_[index_of(taken)] = false;
   index_.emplace(id, &taken);
   return taken;
@@ -66,20 +96,22 @@ void PageCache::erase(PageId id) {
   const auto erased = index_.extract(id);
   if (!erased) return;
   is_in_use_[index_of(*erased.mapped())] = false;
+  owners_[index_of(*erased.mapped())] = SegmentLayout::no_owner;
   probation_.remove(index_of(*erased.mapped()));
   free_slots_.push_back(erased.mapped());
 }
 
 void PageCache::clear() {
   for (size_t index = 0; index < touched_slots(); ++index) {
-    if (is_in_use_[index]) erase(slot(index).owner);
+    if (is_in_use_[index]) erase(owner_of(index));
   }
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // The caller changes the provenance next.
 }
 
 void PageCache::visit_slots(size_t first, size_t count,
                             absl::FunctionRef<void(PageId, const CheckedPage&)> visit) const {
   for (size_t index = first; index < touched_slots() && index - first < count; ++index) {
-    if (is_in_use_[index]) visit(slot(index).owner, slot(index).page);
+    if (is_in_use_[index]) visit(owner_of(index), slot(index).page);
   }
 }
 
@@ -91,7 +123,8 @@ bool PageCache::release_a_slot() {
   const size_t reach = std::min(LazyMemory::system_page_bytes() - 1, sizeof(Slot));
   const size_t before = index > 0 && !is_in_use_[index - 1] ? reach : 0;
   const size_t after = index + 1 == touched_slots() || !is_in_use_[index + 1] ? reach : 0;
-  memory_.release(index * sizeof(Slot) - before, (index + 1) * sizeof(Slot) + after);
+  const size_t offset = layout_.slots_offset + index * sizeof(Slot);
+  segment_->release(offset - before, offset + sizeof(Slot) + after);
   return true;
 }
 
@@ -101,7 +134,7 @@ std::span<char> PageCache::take_memory_to_populate() {
   const size_t end = first + bytes_populated_at_once;
   if (end > std::min(touched_bytes + bytes_populated_ahead, capacity_ * sizeof(Slot))) return {};
   populated_bytes_ = end;
-  return {memory_.data() + first, bytes_populated_at_once};
+  return {segment_->data() + layout_.slots_offset + first, bytes_populated_at_once};
 }
 
 const CheckedPage* PageCache::prefetch_page(PageId id) const {
@@ -120,6 +153,7 @@ PageCache::Slot& PageCache::take_slot() {
   if (touched_slots() < capacity_) {
     is_in_use_.push_back(false);
     was_used_lately_.push_back(false);
+    header_.touched_slots = touched_slots();
     return slot(touched_slots() - 1);
   }
   while (true) {
@@ -128,10 +162,9 @@ PageCache::Slot& PageCache::take_slot() {
       was_used_lately_[index] = false;
       continue;
     }
-    Slot& candidate = slot(index);
-    index_.erase(candidate.owner);
+    index_.erase(owner_of(index));
     ++evictions_;
-    return candidate;
+    return slot(index);
   }
 }
 

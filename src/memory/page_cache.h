@@ -4,25 +4,52 @@
 //   C2. When it is full, a new page takes the slot of one that has not been used lately. Pages that were
 //       created and never used again go first (probation.h).
 //   C3. The memory of empty slots goes back to the system, but for a few that are kept for reuse.
+//   C4. It goes on with the pages that an earlier PageCache left in its segment, but for the one that was in
+//       hand. They are as little trusted as any: each block is checked when it is used (B1 in checked_page.h).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <span>
 #include <vector>
 
-#include "base/lazy_memory.h"
 #include "memory/checked_page.h"
 #include "memory/probation.h"
+#include "memory/segment.h"
+#include "memory/segment_layout.h"
 
 namespace spillway::memory {
 
 class PageCache {
  public:
-  explicit PageCache(size_t capacity_pages);
+  // Without a segment it makes a private one. SegmentLayout has the size.
+  explicit PageCache(size_t capacity_pages, std::shared_ptr<Segment> segment = nullptr);
+
+  // C4. It lives while a page is changed, and until a copy that has turned out damaged has been erased. A kill
+  // could otherwise leave fitting checksums on a bad copy.
+  class InHand {
+   public:
+    InHand(PageCache& cache, PageId id) : header_(cache.header_) { set(SegmentLayout::owner_for(id)); }
+    InHand(const InHand&) = delete;
+    InHand& operator=(const InHand&) = delete;
+    ~InHand() { set(SegmentLayout::no_owner); }
+
+   private:
+    // Whatever this thread has stored when it is killed stays, so only the compiler could reorder it.
+    void set(uint64_t owner) {
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+      header_.page_in_hand = owner;
+      std::atomic_signal_fence(std::memory_order_seq_cst);
+    }
+
+    SegmentHeader& header_;
+  };
+
+  Provenance& provenance() const { return header_.provenance; }
 
   // Null if absent. Finding a page counts as using it.
   CheckedPage* find(PageId id);
@@ -54,18 +81,22 @@ class PageCache {
   uint64_t evictions() const { return evictions_; }
 
  private:
-  struct Slot {
-    PageId owner;
-    CheckedPage page;
-  };
+  using Slot = PageSlot;
 
-  Slot& slot(size_t index) const { return reinterpret_cast<Slot*>(memory_.data())[index]; }
-  size_t index_of(const Slot& taken) const { return &taken - &slot(0); }
+  Slot& slot(size_t index) const { return slots_[index]; }
+  size_t index_of(const Slot& taken) const { return &taken - slots_; }
+  PageId owner_of(size_t index) const { return SegmentLayout::page_of(owners_[index]); }
+  void format_segment();
+  void adopt_pages();
   Slot& insert(PageId id);
   Slot& take_slot();
 
   const size_t capacity_;
-  LazyMemory memory_;
+  const SegmentLayout layout_;
+  const std::shared_ptr<Segment> segment_;
+  SegmentHeader& header_;
+  uint64_t* const owners_;
+  Slot* const slots_;
   absl::flat_hash_map<PageId, Slot*> index_;
   std::vector<bool> is_in_use_;        // Of each slot that has ever been touched.
   std::vector<bool> was_used_lately_;  // Likewise. In the slot it would cost each use another cache line.

@@ -1,10 +1,11 @@
 // The messages. Sizes in brackets are in bytes, and numbers are little-endian.
 //
 //   Type           From     Payload                                  Attachment
-//   1 hello        primary  protocol version (8 bytes, now 4),       the lineage of its log. The node gives
+//   1 hello        primary  protocol version (8 bytes, now 5),       the lineage of its log. The node gives
 //                           epoch (8)                                up all its pages unless that includes
 //                                                                    them
-//   2 welcome      node     incarnation (8), pages held (8),
+//   2 welcome      node     incarnation (8), the one whose pages
+//                           it has kept (8), pages held (8),
 //                           capacity in pages (8), slots touched
 //                           (8), whether it is leaving (8)
 //   3 refusal      node     the reason, as text; then it hangs up

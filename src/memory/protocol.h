@@ -21,7 +21,7 @@
 
 namespace spillway::memory {
 
-inline constexpr uint64_t protocol_version = 4;
+inline constexpr uint64_t protocol_version = 5;
 
 // A request ends with the operation that reaches either bound, which bounds its reply too.
 inline constexpr size_t max_request_bytes = 256 * KiB;
@@ -55,6 +55,7 @@ struct Occupancy {
 
 struct Welcome {
   Incarnation incarnation{};
+  Incarnation predecessor{};  // Whose pages it has kept, if any.
   Occupancy occupancy;
 };
 

@@ -41,7 +41,7 @@ Result<Welcome> Service::greet_guest(const Hello& hello) const {
     return error(Code::invalid_argument, "the primary speaks version {} of the memory protocol; expected {}",
                  hello.version, protocol_version);
   }
-  return Welcome{incarnation_, occupancy()};
+  return Welcome{incarnation_, predecessor_, occupancy()};
 }
 
 Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) {
@@ -56,7 +56,8 @@ Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) 
   }
   point_ = {lineage.history, lineage.current(), point_.position};
   awaited_.clear();  // Their redo came over another connection, and some of it may be missing.
-  return Welcome{incarnation_, occupancy()};
+  cache_.provenance().incarnation = incarnation_;
+  return Welcome{incarnation_, predecessor_, occupancy()};
 }
 
 Status Service::check_epoch(Epoch epoch) {
@@ -71,6 +72,7 @@ Status Service::serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId 
   if (timeline != point_.timeline) return error(Code::fenced, "a primary of another history has come since");
   RETURN_IF_ERROR(decode(request));
   answer_all(reply, [&](const Operation& operation, Guess guess) {
+    const PageCache::InHand in_hand(cache_, operation.page);
     if (operation.action == Action::park || operation.action == Action::apply)
       note_version(operation.version);
     const Outcome outcome = perform(operation, guess, reply.copies);
@@ -85,6 +87,7 @@ Status Service::serve_guest(Bytes request, Reply& reply, log::TimelineId timelin
   if (std::ranges::any_of(operations_, [](const Operation& each) { return each.action != Action::fetch; }))
     return error(Code::not_permitted, "a guest may only fetch");
   answer_all(reply, [&](const Operation& operation, Guess guess) {
+    const PageCache::InHand in_hand(cache_, operation.page);  // A fetch may seal it.
     CheckedPage* const copy = timeline == point_.timeline ? cache_.peek(operation.page) : nullptr;  // S6.
     return copy != nullptr && copy->version() ? fetch(*copy, operation, guess, reply.copies)
                                               : Outcome::absent;
@@ -219,6 +222,7 @@ void Service::take_delivery(page::Ticket ticket, Bytes image) {
   ++(kept_redo ? deliveries_taken_ : deliveries_ignored_);
   if (!kept_redo) return;
   CHECK(cache_.find(id) == nullptr);  // S5.
+  const PageCache::InHand in_hand(cache_, id);
   if (CheckedPage& copy = cache_.find_or_insert(id); copy.assign_image(id, image)) {
     note_version(copy.version().value_or(no_lsn));
   } else {

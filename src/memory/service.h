@@ -9,6 +9,7 @@
 //   S6. All its copies are of the log of the primary that it met last (LI3). In another history the same
 //       version is another page, so it gives up everything for a primary whose log does not include them.
 //   S7. A guest can only fetch, and changes nothing: no copy, no epoch, and not which pages count as used.
+//   S8. S1, S2 and S6 also hold across a restart that keeps the segment.
 #pragma once
 
 #include <string>
@@ -29,8 +30,8 @@ struct Reply {
 
 class Service {
  public:
-  Service(Incarnation incarnation, size_t capacity_pages)
-      : incarnation_(incarnation), cache_(capacity_pages) {}
+  Service(Incarnation incarnation, size_t capacity_pages, std::shared_ptr<Segment> segment = nullptr)
+      : incarnation_(incarnation), cache_(capacity_pages, std::move(segment)) {}
 
   Result<Welcome> greet(const Hello& hello, const log::Lineage& lineage = {});
   Status serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId timeline = {});
@@ -68,12 +69,13 @@ class Service {
   Outcome apply(CheckedPage* copy, const Operation& operation, Guess guess);
 
   const Incarnation incarnation_;
-  Epoch newest_epoch_{};
   bool is_leaving_ = false;
-  log::TimelinePoint point_;  // S6.
   PageCache cache_;
-  AwaitedPages awaited_;               // None of them is in the cache.
-  std::vector<Operation> operations_;  // Of the request in hand.
+  const Incarnation predecessor_ = cache_.provenance().incarnation;
+  Epoch& newest_epoch_ = cache_.provenance().newest_epoch;  // S8.
+  log::TimelinePoint& point_ = cache_.provenance().point;   // S6.
+  AwaitedPages awaited_;                                    // None of them is in the cache.
+  std::vector<Operation> operations_;                       // Of the request in hand.
 
   uint64_t requests_ = 0;
   uint64_t fenced_requests_ = 0;

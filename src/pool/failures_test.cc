@@ -23,6 +23,36 @@ TEST(MemoryNodeFailure, TheChangedPagesOfADeadNodeAreRebuiltAndRefilledElsewhere
   });
 }
 
+TEST(MemoryNodeFailure, KeptPagesAreUsedAtOnceAfterARestartOfAllNodes) {
+  // Without a refill there is no inventory either, which would find them in the end.
+  SimulatedPool::run({.refill_pages_per_second = 0, .keeps_memory = true}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.work_for(500ms));
+    ASSERT_OK(io::sleep_for(50ms));
+    for (size_t node = 0; node < 4; ++node) rig.kill_node(node);
+    ASSERT_OK(io::sleep_for(1s));
+    for (size_t node = 0; node < 4; ++node) rig.start_node(node);
+    ASSERT_OK(io::sleep_for(200ms));
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(MemoryNodeFailure, KeptPagesThatHaveMissedRedoAreNeverUsed) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SimulatedPool::run({.seed = seed, .keeps_memory = true}, [](SimulatedPool& rig) {
+      for (size_t round = 0; round < 4; ++round) {
+        const size_t node = rig.simulation().random().below(4);
+        ASSERT_OK(rig.work_for(100ms));
+        rig.kill_node(node);
+        ASSERT_OK(rig.work_for(100ms));
+        if (round % 2 == 1) rig.take_over();
+        rig.start_node(node);
+        ASSERT_OK(rig.work_for(150ms));
+      }
+      ASSERT_OK(rig.pages().check_all());
+    });
+  }
+}
+
 TEST(MemoryNodeFailure, APageIsRefilledAlsoWhileABlankFrameStandsInItsPlace) {
   SimulatedPool::run({}, [](SimulatedPool& rig) {
     for (uint64_t id = 0; id < 16; ++id) ASSERT_OK(rig.pool().create(PageId{id}, io::after(1s)));

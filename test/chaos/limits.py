@@ -1,5 +1,6 @@
 """Runs the scenarios on the standard rig, under open-loop pgbench and beside the recording clients."""
 import dataclasses
+import itertools
 import math
 import os
 import threading
@@ -172,8 +173,20 @@ def find_peak(spillway, directory, scale):
         return _loaded(rig, directory).ledger.peak()
 
 
+def _changes_of_shape(name):
+    return SCENARIOS[name].shape if name in SCENARIOS else ()
+
+
+def loads(names, per_load):
+    """Groups the faults that can follow each other on one rig."""
+    for _, group in itertools.groupby(names, _changes_of_shape):
+        alike = list(group)
+        yield from (alike[first:first + per_load] for first in range(0, len(alike), per_load))
+
+
 def run(spillway, directory, scale, rate, names):
-    with Rig(spillway, directory, standard_rig(scale), Directory) as rig:
+    shape = dataclasses.replace(standard_rig(scale), **dict(_changes_of_shape(names[0])))
+    with Rig(spillway, directory, shape, Directory) as rig:
         trial = _loaded(rig, directory)
         with vitals.recording(rig.databases + rig.storage, directory / "vitals.jsonl"):
             trial.ledger.start(_WARM_UP_S, None, _CLIENTS, _THREADS).wait()

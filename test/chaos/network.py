@@ -14,11 +14,11 @@ _INSIDE, _PRIVILEGED = "SPILLWAY_CHAOS_SANDBOX", "privileged"
 
 
 def enter_sandbox():
-    """Runs this program again in namespaces of its own, so that no process, mount or link outlives it."""
+    """Runs this program again in namespaces of its own, so that no process, mount, shared memory or link outlives it."""
     if _INSIDE not in os.environ:
         user = [] if os.geteuid() == 0 else ["--map-root-user"]
         os.environ[_INSIDE] = "user" if user else _PRIVILEGED
-        os.execvp("unshare", ["unshare", *user, "--net", "--mount-proc", "--pid", "--kill-child", sys.executable, *sys.argv])
+        os.execvp("unshare", ["unshare", *user, "--net", "--ipc", "--mount-proc", "--pid", "--kill-child", sys.executable, *sys.argv])
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     shell("mount", "-t", "tmpfs", "none", "/run")
     shell("ip", "-batch", "-", stdin=f"link set lo up\naddress add {CLIENTS}/32 dev lo\n")

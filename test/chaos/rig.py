@@ -26,6 +26,7 @@ class Shape:
     log_limit: str
     database_flags: tuple = ()
     storage_flags: tuple = ()
+    memory_flags: tuple = ()
     standbys: int = 1
     keepers: int = 3
     archives: bool = False
@@ -116,7 +117,7 @@ class Rig:
         self.network.close()
 
     def add_memory(self):
-        return self._add("memory", "--capacity", self.shape.memory_capacity)
+        return self._add("memory", "--capacity", self.shape.memory_capacity, *self.shape.memory_flags)
 
     def add_page_store(self):
         return self._add_storage("--keepers", self.keepers())

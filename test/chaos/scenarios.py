@@ -53,6 +53,10 @@ def refills(seen):
     return [at_least("misses served by memory nodes at the end, %", _remote_percent(seen, last - 3, last), 90)]
 
 
+def is_warm_again(seen):
+    return [at_least("misses served by memory nodes from 4 s on, %", _remote_percent(seen, 4, 7), 90)]
+
+
 def catches_up(seen):
     """Or the waits of the rest of its way would go unseen."""
     def is_whole(sample):
@@ -122,6 +126,7 @@ class Scenario(NamedTuple):
     judges: list
     saturated: bool = False
     deposes: bool = False
+    shape: tuple = ()  # Pairs of what differs from the standard rig.
 
 
 _UNNOTICED = [waits(1), no_errors]
@@ -132,6 +137,8 @@ SCENARIOS = {
     "memory-slowed": Scenario(lambda rig, _: faults.slowed(rig.memory[3], megabits=8), 15, 22, [*_UNNOTICED, p99_recovers]),
     "memory-killed-at-saturation": Scenario(lambda rig, _: faults.killed(rig.memory[4]), 15, 22, [waits(60), no_errors], saturated=True),
     "all-memory-restarted": Scenario(lambda rig, _: _restarted(*rig.memory), 0, 90, [waits(60), no_errors, refills]),
+    "all-memory-restarted-with-its-pages": Scenario(lambda rig, _: _restarted(*rig.memory), 0, 20, [waits(5), no_errors, is_warm_again],
+                                                    shape=(("memory_flags", ("--keep-memory",)),)),
     "storage-killed": Scenario(lambda rig, _: faults.killed(rig.storage[0]), 10, 25, [*_UNNOTICED, catches_up]),
     "storage-frozen": Scenario(lambda rig, _: faults.frozen(rig.storage[1]), 20, 40, [*_UNNOTICED, catches_up]),
     "storage-wiped": Scenario(lambda rig, _: _wiped(rig.storage[2]), 0, 75, [*_UNNOTICED, catches_up]),

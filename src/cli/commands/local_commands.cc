@@ -69,6 +69,8 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
   add_size(command, "--local-cache", settings.local_cache_bytes, "The primary's cache, whatever the scale");
   add_size(command, "--remote-memory", settings.remote_memory_bytes,
            "Of all memory nodes together, whatever the scale");
+  command.add_flag("--keep-memory", settings.keeps_memory,
+                   "Memory nodes keep their pages when their processes restart, until `spillway down`");
   add_size(command, "--log-limit", settings.log_limit_bytes, "The most log that a storage node keeps")
       ->default_str("4GiB");
   CLI::Option* slow_storage = command.add_flag("--slow-storage", settings.slow_storage,

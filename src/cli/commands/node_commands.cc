@@ -67,20 +67,29 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
 Status run_memory(const NodeProcess& process) {
   or_wrong_setting(check_fits_in_memory("--capacity", process.self.capacity_bytes));
   return_freed_memory_promptly();
+  if (process.keeps_memory) return run_node(process, cluster::start_memory_role_with_kept_pages);
+  free_kept_memory(process.access.cluster, process.self.name).ignore();  // It would need that room.
   return run_node(process, cluster::start_memory_role);
 }
 
 void add_memory(Commands& commands) {
+  const auto only_frees = std::make_shared<bool>(false);
   const auto process = std::make_shared<NodeProcess>();
   CLI::App& command = commands.add(
       {node_group,
        "memory",
        "Run a memory node, which holds the pages that the primary has evicted",
        {"spillway memory --config /etc/spillway/spillway.toml --listen 10.0.1.7:7200 --capacity 128GiB"}},
-      [process] { return run_memory(*process); });
+      [process, only_frees] {
+        return *only_frees ? free_kept_memory(process->access.cluster, process->self.name)
+                           : run_memory(*process);
+      });
   add_process_flags(command, *process, NodeKind::memory, 1);
   add_size(command, "--capacity", process->self.capacity_bytes, "The memory that it gives to pages")
       ->required();
+  command.add_flag("--keep-memory", process->keeps_memory,
+                   "Keep the pages in shared memory, which outlives the process. SIGQUIT frees it");
+  command.add_flag("--free-memory", *only_frees, "Only free what this node has kept, and exit");
   command.get_option("--etcd")->required();
 }
 

@@ -79,6 +79,12 @@ CommandLine node_command(const Manifest& manifest, const NodeRecord& node) {
   return command;
 }
 
+CommandLine memory_command(const Manifest& manifest, const NodeRecord& node) {
+  CommandLine command = node_command(manifest, node);
+  if (manifest.settings().keeps_memory) command.add("keep-memory", true);
+  return command.add("capacity", node.capacity_bytes);
+}
+
 CommandLine storage_command(const Manifest& manifest, const NodeRecord& node) {
   const LocalSettings& settings = manifest.settings();
   CommandLine command = node_command(manifest, node);
@@ -114,7 +120,7 @@ std::vector<std::string> command_line_for(const Manifest& manifest, const NodeRe
   if (node.kind == NodeKind::etcd) return etcd_command(manifest, node).words();
   if (node.kind == NodeKind::storage) return storage_command(manifest, node).words();
   if (node.kind == NodeKind::database) return database_command(manifest, node).words();
-  return node_command(manifest, node).add("capacity", node.capacity_bytes).words();
+  return memory_command(manifest, node).words();
 }
 
 }  // namespace spillway::cli

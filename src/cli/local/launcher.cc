@@ -5,6 +5,7 @@
 
 #include "cli/local/command_line.h"
 #include "cli/local/process.h"
+#include "cli/node/run_node.h"
 
 namespace spillway::cli {
 namespace {
@@ -151,8 +152,14 @@ Status stop_nodes(const Manifest& manifest, const std::vector<NodeRecord>& nodes
                    "{} runs in another container or on another machine; stop it from there", node.name);
     }
   }
-  if (signal_and_wait(manifest, nodes, SIGINT) || signal_and_wait(manifest, nodes, SIGKILL)) return {};
-  return error(Code::timed_out, "some processes of {} survive even SIGKILL", manifest.directory());
+  if (!signal_and_wait(manifest, nodes, SIGINT) && !signal_and_wait(manifest, nodes, SIGKILL))
+    return error(Code::timed_out, "some processes of {} survive even SIGKILL", manifest.directory());
+  if (!manifest.settings().keeps_memory) return {};
+  for (const NodeRecord& node : nodes) {
+    if (const Status freed = free_kept_memory(manifest.access().cluster, node.name); !freed.ok())
+      fmt::print(stderr, "spillway: the pages of {} were not freed: {}\n", node.name, freed.message());
+  }
+  return {};
 }
 
 Status check_nothing_runs(const Manifest& manifest) {

@@ -40,7 +40,7 @@ class Launcher {
 // the other's answers for its own.
 Status check_no_other_cluster_answers(io::Environment& environment, const Manifest& manifest);
 
-// Cleanly if they will, by force after a while.
+// Cleanly if they will, by force after a while. Kept pages go too.
 Status stop_nodes(const Manifest& manifest, const std::vector<cluster::NodeRecord>& nodes);
 // After all nodes have been stopped, since one that has lost its pid file is passed over.
 Status check_nothing_runs(const Manifest& manifest);

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, scale, port, memo
                                                 standbys, local_cache_bytes, remote_memory_bytes,
                                                 log_limit_bytes, slow_storage, tls, encrypts_on_loopback,
                                                 database_workers, etcd, archive, slow_storage_rate, zones,
-                                                zone_round_trip)
+                                                zone_round_trip, keeps_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest::Contents, format, cluster, settings, nodes, names_given,
                                    ports_given)
 

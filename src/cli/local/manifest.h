@@ -37,6 +37,7 @@ struct LocalSettings {
   bool tls = false;
   // To measure as on separate machines. See io::Credentials, and journal/roles-and-encryption.md.
   bool encrypts_on_loopback = false;
+  bool keeps_memory = false;      // See NodeProcess::keeps_memory.
   size_t database_workers = 0;    // Zero: as suits the machine.
   std::vector<io::Address> etcd;  // None: it starts its own.
 

@@ -15,6 +15,7 @@
 #include "io/real/directory_lock.h"
 #include "io/real/environment.h"
 #include "io/real/machine_limits.h"
+#include "memory/segment.h"
 
 namespace spillway::cli {
 namespace {
@@ -156,8 +157,9 @@ sigset_t set_of(std::initializer_list<int> members) {
 }
 
 // Before any thread starts, so that all inherit it and only sigwait() hears them.
-sigset_t block_signals() {
-  const sigset_t signals = set_of({SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2});
+sigset_t block_signals(bool obeys_quit = false) {
+  sigset_t signals = set_of({SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2});
+  if (obeys_quit) sigaddset(&signals, SIGQUIT);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }
@@ -168,9 +170,9 @@ void reload_certificates() {
   if (!status.ok()) spdlog::error("{}. The old one stays in use", status.message());
 }
 
-void obey_signals(const sigset_t& signals, RunningNode& node, cluster::NodeKind kind) {
+void obey_signals(const sigset_t& signals, RunningNode& node, const NodeProcess& process) {
   int signal = 0;
-  while (sigwait(&signals, &signal) == 0 && signal != SIGTERM && signal != SIGINT) {
+  while (sigwait(&signals, &signal) == 0 && signal != SIGTERM && signal != SIGINT && signal != SIGQUIT) {
     if (signal == SIGHUP) {
       reload_certificates();
     } else {
@@ -178,8 +180,12 @@ void obey_signals(const sigset_t& signals, RunningNode& node, cluster::NodeKind 
     }
   }
   spdlog::info("stopping");
-  alarm(signal == SIGTERM && kind == cluster::NodeKind::memory ? hand_over_time_limit_s : stop_time_limit_s);
-  if (signal == SIGTERM) node.retire();
+  const bool hands_over = signal == SIGQUIT || (signal == SIGTERM && !process.keeps_memory);
+  alarm(hands_over && process.self.kind == cluster::NodeKind::memory ? hand_over_time_limit_s
+                                                                     : stop_time_limit_s);
+  // First, so that the memory goes however the process ends.
+  if (signal == SIGQUIT) free_kept_memory(process.access.cluster, process.self.name).ignore();
+  if (hands_over) node.retire();
 }
 
 Status run_until_stopped(io::Environment& environment, const NodeProcess& process,
@@ -190,7 +196,7 @@ Status run_until_stopped(io::Environment& environment, const NodeProcess& proces
   spdlog::info("version {} is listening on {} with {} workers; metrics are at http://{}/metrics",
                cluster::version, process.self.address, process.workers, process.self.monitor);
   tell_systemd_of_start();
-  obey_signals(signals, node, process.self.kind);
+  obey_signals(signals, node, process);
   return {};
 }
 
@@ -214,7 +220,7 @@ Status run_node(const NodeProcess& process, const StartRole& start_role) {
       or_wrong_setting(load_node_credentials(process.access, principal_of(process.self.kind)));
   // On such a node's machine, a port on loopback may well be the mouth of a tunnel.
   if (!process.self.address.is_loopback()) credentials.encrypts_on_loopback = true;
-  const sigset_t signals = block_signals();
+  const sigset_t signals = block_signals(/*obeys_quit=*/process.self.kind == cluster::NodeKind::memory);
   if (!process.cores.empty()) RETURN_IF_ERROR(io::confine_this_thread(process.cores));
   if (process.self.kind == cluster::NodeKind::database) start_trimming_thread();
   io::RealEnvironment environment(options_for(process, credentials));
@@ -262,6 +268,10 @@ Status run_backup_server(const NodeProcess& process) {
   environment.run([&] { server.reset(); });
   spdlog::info("stopped");
   return {};
+}
+
+Status free_kept_memory(ClusterId cluster, std::string_view node_name) {
+  return memory::Segment::remove_kept(memory::segment_key(cluster, node_name));
 }
 
 Status check_fits_in_memory(std::string_view what, uint64_t bytes) {

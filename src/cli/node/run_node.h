@@ -1,5 +1,6 @@
 // The life of a node's process, from its settings to its signal.
 //   SIGTERM stops it cleanly; a primary first hands over to a standby. SIGINT skips the handover.
+//   A memory node that keeps its pages does not hand them over at SIGTERM. At SIGQUIT it does, and frees them.
 //   For drills, SIGUSR1 pauses a storage node's flusher and SIGUSR2 lets it go on.
 #pragma once
 
@@ -30,6 +31,10 @@ struct NodeProcess {
   // (journal/cores.md).
   io::Cores standby_cores;
   std::string directory;  // If there is one, no other process may use it meanwhile.
+  // Of a memory node. It gains a restart without a refill. It is off because the memory then stays taken after
+  // a kill, until somebody frees it. Turn it on where that is seen to, as the systemd unit and `spillway down`
+  // do (journal/kept-pages.md).
+  bool keeps_memory = false;
 };
 
 using StartRole =
@@ -39,6 +44,9 @@ Status run_node(const NodeProcess& process, const StartRole& start_role);
 
 // It is no member of the cluster: it needs no etcd, and `status` does not list it.
 Status run_backup_server(const NodeProcess& process);
+
+// What a memory node of that name has kept on this machine, if anything.
+Status free_kept_memory(ClusterId cluster, std::string_view node_name);
 
 // Memory is taken as it is used, so a size beyond the machine's would show only hours later, as a kill.
 Status check_fits_in_memory(std::string_view what, uint64_t bytes);

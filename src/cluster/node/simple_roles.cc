@@ -19,10 +19,13 @@ constexpr io::Duration time_between_measurements = std::chrono::seconds(10);
 
 class MemoryRole final : public Role {
  public:
-  explicit MemoryRole(std::unique_ptr<memory::Node> node) : node_(std::move(node)) {}
+  explicit MemoryRole(std::unique_ptr<memory::Node> node, std::string trouble = "")
+      : node_(std::move(node)), trouble_(std::move(trouble)) {}
 
   NodeStatus status() const override {
-    return {.state = NodeState::up, .held_bytes = Readings(*node_).level("memory_held_bytes")};
+    return {.state = NodeState::up,
+            .trouble = trouble_,
+            .held_bytes = Readings(*node_).level("memory_held_bytes")};
   }
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
   io::ChannelServer& server() const override { return node_->server(); }
@@ -30,7 +33,14 @@ class MemoryRole final : public Role {
 
  private:
   const std::unique_ptr<memory::Node> node_;
+  const std::string trouble_;
 };
+
+memory::NodeOptions memory_options_for(const NodeSettings& settings) {
+  return {.listen = settings.self.address,
+          .cluster = settings.cluster,
+          .capacity_bytes = settings.self.capacity_bytes};
+}
 
 // A node votes as soon as it has the log. Whoever is about to stop another must know if it lacks pages.
 std::string trouble_of(const storage::Node& node) {
@@ -146,11 +156,25 @@ std::string trouble_of_store(const storage::StoreFigures& store) {
 }
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings) {
-  const memory::NodeOptions options{.listen = settings.self.address,
-                                    .cluster = settings.cluster,
-                                    .capacity_bytes = settings.self.capacity_bytes};
-  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node, memory::Node::start(environment, options));
+  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node,
+                   memory::Node::start(environment, memory_options_for(settings)));
   return std::make_unique<MemoryRole>(std::move(node));
+}
+
+Result<std::unique_ptr<Role>> start_memory_role_with_kept_pages(io::Environment& environment,
+                                                                const NodeSettings& settings) {
+  std::string trouble;
+  memory::NodeOptions options = memory_options_for(settings);
+  options.open_segment = [&](size_t bytes) -> std::shared_ptr<memory::Segment> {
+    const auto segment =
+        memory::Segment::attach_kept(memory::segment_key(settings.cluster, settings.self.name), bytes);
+    if (segment.ok()) return *segment;
+    trouble = fmt::format("will lose its pages when it restarts, since {}", segment.status().message());
+    spdlog::error("this node {}", trouble);
+    return nullptr;
+  };
+  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node, memory::Node::start(environment, options));
+  return std::make_unique<MemoryRole>(std::move(node), std::move(trouble));
 }
 
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,

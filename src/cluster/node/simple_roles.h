@@ -12,6 +12,9 @@ namespace spillway::cluster {
 std::string trouble_of_store(const storage::StoreFigures& store);
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings);
+// Its pages outlive the process. If they cannot, it runs all the same, and its status says why.
+Result<std::unique_ptr<Role>> start_memory_role_with_kept_pages(io::Environment& environment,
+                                                                const NodeSettings& settings);
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options);
 

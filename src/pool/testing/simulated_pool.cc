@@ -76,7 +76,12 @@ void SimulatedPool::kill_node(size_t node) {
 void SimulatedPool::start_node(size_t node) {
   io::Machine& host = machine(node);
   if (!host.is_up()) host.restart();
-  const memory::NodeOptions options{{host.name(), 7000}, cluster, options_.node_pages * page::page_bytes};
+  memory::NodeOptions options{{host.name(), 7000}, cluster, options_.node_pages * page::page_bytes};
+  if (options_.keeps_memory) {
+    options.open_segment = [&](size_t bytes) {
+      return kept_segments_.try_emplace(node, std::make_shared<memory::Segment>(bytes)).first->second;
+    };
+  }
   nodes_[node] = must(host.run([&] { return memory::Node::start(host, options); }));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -24,6 +25,7 @@ class SimulatedPool {
     size_t node_pages = 1024;
     uint64_t refill_pages_per_second = 8000;
     DirectoryOptions directory;
+    bool keeps_memory = false;  // Each node's segment outlives it.
   };
 
   // Formats all pages, and then tells the story as a task of the primary.
@@ -68,6 +70,7 @@ class SimulatedPool {
   const Options options_;
   std::vector<io::Machine*> machines_;
   std::vector<std::unique_ptr<memory::Node>> nodes_;
+  std::map<size_t, std::shared_ptr<memory::Segment>> kept_segments_;
   std::vector<memory::Member> members_;
   log::InProcessStorage storage_;
   Epoch epoch_{};
