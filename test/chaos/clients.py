@@ -6,7 +6,7 @@ import time
 
 from .connection import Connection, Lost, Refused
 from .history import ACKNOWLEDGED, REFUSED, Transaction
-from .lists import KEYS, Statement, WideStatement
+from .lists import KEYS, PreparedStatement, Statement, WideStatement
 
 _HOT_KEYS = 8
 _BEGIN = "BEGIN ISOLATION LEVEL SERIALIZABLE"
@@ -70,7 +70,7 @@ class Client:
         except Refused:
             self._connection.close()
 
-    def _draw_statement(self):
+    def _draw_statement(self, kind_of_statement=Statement):
         writes = self._random.random() < self._write_share
         if self._random.random() < self._wide_share:
             return WideStatement.append(next(self._elements)) if writes else WideStatement.read()
@@ -78,9 +78,45 @@ class Client:
         hot = int(time.monotonic() * 2) + self._random.randrange(_HOT_KEYS)
         key = (hot if self._random.random() < 0.5 else self._random.randrange(KEYS)) % KEYS
         if writes:
-            return Statement.append(key, next(self._elements), returning=self._random.random() < 0.3)
+            return kind_of_statement.append(key, next(self._elements), returning=self._random.random() < 0.3)
         kind = self._random.random()
-        return Statement.scan(key) if kind < 0.2 else Statement.read(key, locking=kind > 0.9 and self._write_share > 0)
+        if kind < 0.2:
+            return kind_of_statement.scan(key)
+        return kind_of_statement.read(key, locking=kind > 0.9 and self._write_share > 0)
+
+
+class ClientWithManyInFlight(Client):
+    """It sends several transactions of prepared statements at once, which the primary runs as records."""
+
+    def transactions(self, stopping):
+        names, prepared_on = {}, None
+        while not stopping.is_set():
+            time.sleep(random.uniform(0, 2 * self._pause_s))
+            if not self._connect():
+                continue
+            requests = [[self._draw_statement(PreparedStatement) for _ in range(self._random.randint(1, 3))]
+                        for _ in range(self._random.randint(2, 8))]
+            try:
+                if prepared_on is not self._connection:
+                    self._connection.run(["SET default_transaction_isolation = serializable"])
+                    names, prepared_on = {}, self._connection
+                for text in {statement.text for request in requests for statement in request} - names.keys():
+                    names[text] = self._connection.prepare(text)
+            except (Lost, Refused):
+                continue
+            yield from self._transact_together(requests, names)
+
+    def _transact_together(self, requests, names):
+        start, server = time.monotonic(), self._dsns[0].split()[0].removeprefix("host=")
+        calls = [[(names[statement.text], statement.parameters) for statement in request] for request in requests]
+        for request, answers in zip(requests, self._connection.run_in_flight(calls), strict=True):
+            record = Transaction(start, time.monotonic(), ACKNOWLEDGED, server=server, style="in flight")
+            if isinstance(answers, Exception):
+                record.steps = [step for statement in request for step in statement.appends]
+                record.note_failure(answers, may_commit=True)
+            else:
+                record.steps = [step for statement, rows in zip(request, answers, strict=True) for step in statement.steps(rows)]
+            yield record
 
 
 def make_clients(dsns, seed, large_commits, read_dsns=()):
@@ -93,4 +129,6 @@ def make_clients(dsns, seed, large_commits, read_dsns=()):
     if read_dsns:  # What these read from the standbys goes into the same record, and is held to the same promises (N3).
         readers = [(2, 0.01, 0), (40, 0.01, 0), (40, 0.01, 0)] + 3 * [(40, 2, 0)] + large_commits * [(40, 0.5, 0, 0.4)]
         kinds, places = kinds + readers, places + len(readers) * [read_dsns]
-    return [Client(place, f"{seed}/{number}", elements, *kind).transactions for number, (place, kind) in enumerate(zip(places, kinds))]
+    clients = [Client(place, f"{seed}/{number}", elements, *kind) for number, (place, kind) in enumerate(zip(places, kinds))]
+    clients += [ClientWithManyInFlight(dsns, f"{seed}/in flight/{timeout_s}", elements, timeout_s, 0.05, 0.5) for timeout_s in (2, 40)]
+    return [client.transactions for client in clients]

@@ -1,6 +1,8 @@
 """libpq with a deadline on every answer, and nothing between the test and what the server said."""
 import itertools
+import os
 import select
+import socket
 import time
 
 from psycopg import OperationalError, pq
@@ -15,9 +17,9 @@ class Silent(Lost):
 
 
 class Refused(Exception):
-    def __init__(self, sqlstate, message):
+    def __init__(self, sqlstate, message, is_fatal=False):
         super().__init__(f"{sqlstate} {message}")
-        self.sqlstate = sqlstate
+        self.sqlstate, self.is_fatal = sqlstate, is_fatal
 
 
 def _text(value):
@@ -64,6 +66,44 @@ class Connection:
 
         return self._gather(self._in_pipeline(send, time.monotonic() + self._timeout_s))[1:]
 
+    def prepare(self, statement):
+        """Returns its name."""
+        name = next(self._names)
+        self._call(self._link.send_prepare, name, statement.encode())
+        return name
+
+    def run_in_flight(self, requests):
+        """Each is a list of names with their parameters, and has a Sync of its own. Yields the rows or the failure of each."""
+        deadline, ending = time.monotonic() + self._timeout_s, None
+
+        def send():
+            self._link.enter_pipeline_mode()
+            for request in requests:
+                for name, parameters in request:
+                    self._link.send_query_prepared(name, [str(parameter).encode() for parameter in parameters])
+                self._link.pipeline_sync()
+
+        def results(is_first):
+            if is_first:
+                self._cork(True)  # libpq sends at each Sync.
+                send()
+                self._cork(False)
+            yield from self._results_until_sync(deadline)
+
+        for number in range(len(requests)):
+            try:
+                yield ending or self._gather(results(number == 0))
+            except (Lost, Refused) as failure:
+                if not self.is_open():  # N9: a FATAL speaks of all that are unanswered, and an ERROR only of its own.
+                    ending = failure if getattr(failure, "is_fatal", True) else Lost("the connection has ended")
+                yield failure
+        if self.is_open():
+            self._link.exit_pipeline_mode()
+
+    def _cork(self, is_corked):
+        with socket.socket(fileno=os.dup(self._link.socket)) as own:
+            own.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_corked)
+
     def copy(self, statement, text):
         self._gather(self._copy(statement, text, time.monotonic() + self._timeout_s))
 
@@ -74,8 +114,7 @@ class Connection:
     def run_prepared(self, statement, parameter):
         """As a driver that keeps its statements does: it asks for the names of the columns once, and again only after an error."""
         if not (kept := self._prepared.pop(statement, None)):
-            name = next(self._names)
-            self._call(self._link.send_prepare, name, statement.encode())
+            name = self.prepare(statement)
             kept = name, self._call(self._link.send_describe_prepared, name)[0]
         name, columns = kept
         rows = self._call(self._link.send_query_prepared, name, [str(parameter).encode()])[1]
@@ -103,7 +142,8 @@ class Connection:
                     answers.append([[_text(result.get_value(row, column)) for column in range(result.nfields)]
                                     for row in range(result.ntuples)])
                 elif sqlstate := result.error_field(pq.DiagnosticField.SQLSTATE):
-                    refusal = refusal or Refused(sqlstate.decode(), result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY).decode())
+                    refusal = refusal or Refused(sqlstate.decode(), result.error_field(pq.DiagnosticField.MESSAGE_PRIMARY).decode(),
+                                                 result.error_field(pq.DiagnosticField.SEVERITY_NONLOCALIZED) == b"FATAL")
                 elif result.status == pq.ExecStatus.FATAL_ERROR:
                     raise Lost(result.error_message.decode().strip())
         except (Lost, OperationalError) as failure:
@@ -143,12 +183,15 @@ class Connection:
         self._link.enter_pipeline_mode()
         send()
         self._link.pipeline_sync()
+        yield from self._results_until_sync(deadline)
+        self._link.exit_pipeline_mode()
+
+    def _results_until_sync(self, deadline):
         while (result := self._next_result(deadline)) is None or result.status != pq.ExecStatus.PIPELINE_SYNC:
             if result:
                 yield result
             elif not self.is_open():
                 raise Lost("the connection has ended")
-        self._link.exit_pipeline_mode()
 
     def _next_result(self, deadline):
         while self._link.is_busy():

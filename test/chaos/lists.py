@@ -78,6 +78,29 @@ class Statement:
         return [*self.appends, *(["read", key, lists.get(_place(key)[1], "")] for key in self.reads)]
 
 
+class PreparedStatement(Statement):
+    """Its text is one of a few, and it has parameters."""
+
+    def __init__(self, text, parameters, appends=(), reads=()):
+        super().__init__(text, appends, reads)
+        self.parameters = parameters
+
+    @classmethod
+    def append(cls, key, element, returning):
+        table, id = _place(key)
+        return cls(f"INSERT INTO {table} VALUES ($1, $2, '') ON CONFLICT (id) DO UPDATE SET items = {table}.items || excluded.items"
+                   + returning * " RETURNING id, items", [id, f" {element}"], [["append", key, element]], returning * [key])
+
+    @classmethod
+    def read(cls, key, locking):
+        table, id = _place(key)
+        return cls(f"SELECT id, items FROM {table} WHERE id = $1" + locking * " FOR UPDATE", [id], reads=[key])
+
+    @classmethod
+    def scan(cls, key):
+        return cls.read(key, locking=False)
+
+
 class WideStatement(Statement):
     @classmethod
     def append(cls, element):

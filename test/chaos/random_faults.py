@@ -19,7 +19,7 @@ from .zone_faults import ZoneFaults as AllFaults  # The last of a line of subcla
 SMALL = Shape(scale=32768, memory_nodes=3, memory_capacity="96MiB", local_cache="8MiB", log_limit="32MiB",
               database_flags=("--workers", 3))
 _COUNTERS = ("remote_reads_total", "storage_reads_total", "remote_copies_rejected_total", "blind_writes_total", "uncached_reads_total",
-             "history_image_reads_total")
+             "history_image_reads_total", "records_total", "record_batches_total")
 
 
 class RandomFaults:

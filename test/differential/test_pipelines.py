@@ -82,12 +82,55 @@ def answers(dsn, requests, seed):
         return found
 
 
+def assert_same_answers(spillway_dsn, postgres_dsn, requests, seed):
+    ours, theirs = answers(spillway_dsn, requests, seed), answers(postgres_dsn, requests, seed)
+    for number, request in enumerate(requests):
+        assert ours[number] == theirs[number], f"request {number}: {request!r}, after {requests[max(0, number - 3):number]}"
+    assert sum("C(COMMIT)" in answer for answer in theirs) > 100 and sum("E(" in answer for answer in theirs) > 100
+
+
 @pytest.mark.usefixtures("twins")
 def test_generated_pipelines(spillway_dsn, postgres_dsn, seed):
     generator = Requests(seed)
     requests = [generator.any() for _ in range(1500)]
     requests += [query("ROLLBACK"), query("SELECT * FROM wallet ORDER BY id; SELECT * FROM payment ORDER BY id")]
-    ours, theirs = answers(spillway_dsn, requests, seed), answers(postgres_dsn, requests, seed)
-    for number, request in enumerate(requests):
-        assert ours[number] == theirs[number], f"request {number}: {request!r}, after {requests[max(0, number - 3):number]}"
-    assert sum("C(COMMIT)" in answer for answer in theirs) > 100 and sum("E(" in answer for answer in theirs) > 100
+    assert_same_answers(spillway_dsn, postgres_dsn, requests, seed)
+
+
+BOOKS = """CREATE TABLE entry (id serial PRIMARY KEY, wallet int REFERENCES wallet, amount int);
+           CREATE TABLE trail (entry int PRIMARY KEY, zone text);
+           CREATE FUNCTION leave_trail() RETURNS trigger LANGUAGE plpgsql AS $$
+             BEGIN INSERT INTO trail VALUES (NEW.id, current_setting('application_name')); RETURN NEW; END $$;
+           CREATE TRIGGER leave_trail AFTER INSERT ON entry FOR EACH ROW EXECUTE FUNCTION leave_trail();
+           CREATE FUNCTION book(payer int, price int) RETURNS bigint LANGUAGE plpgsql AS $$
+             BEGIN UPDATE wallet SET balance = balance - price WHERE id = payer;
+                   INSERT INTO entry (wallet, amount) VALUES (payer, price); RETURN lastval(); END $$"""
+OF_BOOKS = {"book": "SELECT book($1, $2)", "enter": "INSERT INTO entry (wallet, amount) VALUES ($1, $2)",
+            "last": "SELECT currval('entry_id_seq')", "name": "SELECT set_config('application_name', $1, $2)",
+            "widen": "ALTER TABLE entry ADD COLUMN extra int", "narrow": "ALTER TABLE entry DROP COLUMN extra",
+            "rollback": "ROLLBACK", "lock": "SELECT pg_try_advisory_lock($1::int)", "unlock": "SELECT pg_advisory_unlock($1::int)"}
+
+
+@pytest.mark.usefixtures("twins")
+def test_records_keep_what_belongs_to_their_session(cluster, spillway_dsn, postgres_dsn, seed):
+    generator = Requests(seed)
+    draw = generator.random
+
+    def step():
+        wallet, amount = draw.randrange(6), draw.randint(-40, 40)
+        calls = [("book", wallet, amount), ("enter", wallet, amount), ("last",), ("balance", wallet), ("name", amount, wallet < 3),
+                 (draw.choice(["lock", "unlock"]), wallet % 2), (draw.choice(["widen", "narrow"]),),
+                 (draw.choice(["begin", "commit", "commit", "rollback"]),)]
+        return generator.call(*draw.choices(calls, [4, 4, 4, 2, 1, 1, 0.3, 3])[0])
+
+    def records_behind_another():
+        metrics = cluster.metrics(cluster.primary()["name"])
+        return metrics["spillway_records_total"] - metrics["spillway_record_batches_total"]
+
+    requests = [query(BOOKS), b"".join(parse(text, name) for name, text in OF_BOOKS.items()) + SYNC]
+    for _ in range(1000):
+        requests.append(generator.payment() if draw.random() < 0.4 else b"".join(step() for _ in range(draw.randint(1, 3))) + SYNC)
+    requests += [query("ROLLBACK"), query("SELECT * FROM entry JOIN trail ON entry = id ORDER BY id; SELECT * FROM wallet ORDER BY id")]
+    before = records_behind_another()
+    assert_same_answers(spillway_dsn, postgres_dsn, requests, seed)
+    assert records_behind_another() - before > 100

@@ -39,6 +39,10 @@ void UnitOfWork::preload_again() {
     task->unit_of_work->preload_();
 }
 
+void UnitOfWork::pause_point() {
+  if (Task* task = Worker::running_task()) task->worker.yield_if_slice_is_nearly_over();
+}
+
 BackgroundScope::BackgroundScope() {
   Task* task = Worker::running_task();
   if (task == nullptr) return;

@@ -37,6 +37,9 @@ class UnitOfWork {
 
   // For a task that has waited in the middle of its work, if it has any, while many others ran.
   static void preload_again();
+  // Between two transactions of one unit. It yields now if its slice would otherwise end within the next, which
+  // would then keep its locks for a whole turn. That does not make it long work.
+  static void pause_point();
 
  private:
   const std::function<void()> preload_;

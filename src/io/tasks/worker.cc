@@ -148,6 +148,11 @@ void Worker::yield_if_slice_has_ended() {
   end_slice(task);
 }
 
+void Worker::yield_if_slice_is_nearly_over() {
+  Task& task = *running_;
+  if (task.is_short_work() && task.used_of_slice >= slice_of_short_work * 4 / 5) end_slice(task);
+}
+
 Worker::Part Worker::gather(const void* batch, BatchTerms terms, TaskQueue& others) {
   const bool is_prompt = terms.pace == BatchTerms::Pace::prompt;
   auto gathering = std::ranges::find(gatherings_, batch, &Gathering::batch);

@@ -55,6 +55,7 @@ class Worker {
   void yield();
   void yield_until_end_of_turn();
   void yield_if_slice_has_ended();
+  void yield_if_slice_is_nearly_over();
   void put_aside();
   const TaskQueue& very_long_work() const { return very_long_work_; }
   // For a TurnBatch. Whoever closes it runs it, and otherwise its first task. That then releases the

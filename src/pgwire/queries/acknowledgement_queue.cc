@@ -17,8 +17,13 @@ void AcknowledgementQueue::run(Database& database) {
         add(*entry);
       }
     }
+    while (!held_.empty() && held_.first()->held_until_ <= io::recent_time()) add(*held_.first());
     if (waiting_.empty()) {
-      has_entries_.wait_until(retry_at_, [this] { return !waiting_.empty(); }).ignore();
+      const bool holds_none = held_.empty();
+      const auto has_news = [&] { return !waiting_.empty() || held_.empty() != holds_none; };
+      has_entries_
+          .wait_until(holds_none ? retry_at_ : std::min(retry_at_, held_.first()->held_until_), has_news)
+          .ignore();
     } else if (waiting_.first()->position_ <= durable) {
       if (!send_first()) durable = {};  // The lease has run out, and the next wait is for that.
     } else {
@@ -33,11 +38,20 @@ void AcknowledgementQueue::run(Database& database) {
 }
 
 void AcknowledgementQueue::add(Entry& entry) {
+  if (entry.list_ == &held_) remove(entry);
   if (entry.list_ != nullptr) return;
   entry.position_ = entry.answers_.awaited_position();
   entry.list_ = &waiting_;
   if (waiting_.empty()) has_entries_.notify();
   waiting_.push_back(entry);
+}
+
+void AcknowledgementQueue::hold(Entry& entry) {
+  if (entry.list_ != nullptr) return;
+  entry.held_until_ = io::recent_time() + longest_hold;
+  entry.list_ = &held_;
+  if (held_.empty() && waiting_.empty()) has_entries_.notify();
+  held_.push_back(entry);
 }
 
 void AcknowledgementQueue::remove(Entry& entry) {
@@ -51,7 +65,7 @@ void AcknowledgementQueue::delay(Entry& entry) {
   retry_at_ = std::min(retry_at_, io::after(between_retries));
 }
 
-// False if its first answer could not be confirmed. The next entry's state loads while the kernel sends.
+// False if it could not confirm all that the entry has waited for. The next entry's state loads while the kernel sends.
 bool AcknowledgementQueue::send_first() {
   Entry& entry = *waiting_.first();
   const LogPosition awaited = entry.position_;
@@ -65,8 +79,9 @@ bool AcknowledgementQueue::send_first() {
   if (answers.has_backlog()) {
     delay(entry);
   } else if (!answers.empty()) {
-    add(entry);
-    return entry.position_ != awaited;
+    const bool has_moved_on = answers.first_awaited_position() > awaited;
+    has_moved_on&& answers.expects_more() ? hold(entry) : add(entry);
+    return has_moved_on;
   }
   return true;
 }

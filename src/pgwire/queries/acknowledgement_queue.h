@@ -6,6 +6,9 @@
 //        refuses when it next ends a request or wakes, which an idle one does after `patience` at the latest.
 //   AQ3. Until then the queue keeps trying. The connection's next request may be waiting for a lock that its
 //        client releases only once it has the earlier answer.
+//   AQ4. The answers to requests that came together leave together. A message costs as much as half a payment, and
+//        a client that gets its answers in pieces sends its next requests in pieces too. So an entry is held while
+//        its connection has more to run, but not for long, since that may be a slow statement or wait for a lock.
 #pragma once
 
 #include "base/latch.h"
@@ -20,6 +23,7 @@ class DeferredAnswers;
 class alignas(cache_line_bytes) AcknowledgementQueue {
  public:
   static constexpr io::Duration patience = std::chrono::milliseconds(250);
+  static constexpr io::Duration longest_hold = std::chrono::milliseconds(3);
 
   class Entry : public io::ListLinks<Entry> {
    public:
@@ -30,14 +34,17 @@ class alignas(cache_line_bytes) AcknowledgementQueue {
 
     DeferredAnswers& answers_;
     LogPosition position_{};
+    io::Instant held_until_;
     io::IntrusiveList<Entry>* list_ = nullptr;
   };
 
   // The queue's own task. It returns once that is cancelled.
   void run(Database& database);
 
-  // For an entry that has got answers. It does nothing if the entry is here already.
+  // For an entry that has got answers. It does nothing if the entry is waiting already.
   void add(Entry& entry);
+  // The same if more answers will follow (AQ4).
+  void hold(Entry& entry);
   static void remove(Entry& entry);
 
  private:
@@ -46,6 +53,7 @@ class alignas(cache_line_bytes) AcknowledgementQueue {
   bool send_first();
   void delay(Entry& entry);
 
+  io::IntrusiveList<Entry> held_;  // Oldest first.
   io::IntrusiveList<Entry> waiting_;
   io::IntrusiveList<Entry> delayed_;  // AQ3. The log is away, or the socket is full.
   io::Deadline retry_at_ = io::no_deadline;

@@ -2,6 +2,7 @@
 
 #include "base/preload.h"
 #include "io/tasks/preemption.h"
+#include "io/tasks/priority.h"
 #include "pgwire/queries/pipeline_runner.h"
 #include "pgwire/wire/conversion.h"
 #include "pgwire/wire/failures.h"
@@ -84,6 +85,7 @@ void Connection::await_client() {
     responder_.send_error(std::move(refusal));
   DeferredAnswers& deferred = responder_.deferred();
   deferred.set_awaits_client(true);
+  deferred.release();
   // Without a commit, a timeout or a cancel request ends the wait, and only this task notices those. And a
   // client's time to be idle would have to count from a moment that the connection sleeps through.
   const auto must_wait = [&] {
@@ -134,17 +136,34 @@ bool Connection::run_pipeline() {
   const Bytes fetched = prefetcher_.fetched_part_of(unread);
   sql::Failure failed;
   {  // A refusal may take statements away, so the runner ends first.
-    PipelineRunner runner(prepared_, fetched.empty() ? unread : fetched);
-    if (!runner.has_taken_all()) prefetcher_.keep_ahead(unread);
-    if (runner.is_empty()) return false;
-    is_amid_request_ = true;
-    if (prefetcher_.fetched_part_of(unread).empty()) runner.fetch(session_);
-    failed = runner.run(session_, responder_, transport_.inbox());
+    PipelineRunner runner(prepared_, fetched.empty() ? unread : fetched, lookahead());
+    if (runner.has_stopped_short()) prefetcher_.keep_ahead(unread);
+    if (!runner.has_next()) return false;
+    if (prefetcher_.fetched_part_of(unread).empty()) {
+      prefetcher_.note_fetch(unread, runner.bytes());
+      runner.fetch(session_);
+    }
+    do {
+      is_amid_request_ = true;
+      failed = runner.run_next(session_, responder_, transport_.inbox());
+      if (failed || !runner.is_at_sync() || has_ended()) break;
+      handle(*transport_.inbox().take());
+    } while (runner.has_next() && !has_ended() && settings_.client_encoding() == nullptr);
   }
   if (failed) [[unlikely]] {
     skip_to_sync(std::move(failed));
   }
   return true;
+}
+
+// Pages that are fetched too early leave the cache again before they are used.
+size_t Connection::lookahead() const {
+  constexpr size_t statements_of_a_worker = 4096;
+  if (MemoryAccount::bytes_of_process() > static_cast<size_t>(MemoryNeed::spillable)) [[unlikely]] {
+    return PipelineRunner::least_lookahead;
+  }
+  return std::clamp(statements_of_a_worker / std::max<size_t>(crowd_, 1), PipelineRunner::least_lookahead,
+                    PipelineRunner::most_lookahead);
 }
 
 bool Connection::handle(const Message& message) {
@@ -231,6 +250,7 @@ void Connection::finish_request(sql::Failure failed) {
   is_amid_request_ = false;
   responder_.end_request();
   if (responder_.deferred().is_full()) send_answers();
+  if (!transport_.inbox().unread().empty() && !session_.is_in_transaction()) io::UnitOfWork::pause_point();
 }
 
 }  // namespace spillway::pgwire

@@ -28,7 +28,9 @@ class Connection {
   void greet();
   // Call it whenever the transport has received something.
   void note_arrival();
-  // Serves the next request as far as it has arrived. False once there is nothing more to do for now.
+  // So many connections of its worker have requests under way. The more, the less far each looks ahead.
+  void note_crowd(size_t connections) { crowd_ = connections; }
+  // Serves at least the next request, as far as it has arrived. False once there is nothing more to do for now.
   bool serve_request();
 
   // How long the client may be silent from now on. Zero is for ever.
@@ -52,6 +54,7 @@ class Connection {
   static constexpr size_t idle_query_capacity = 4 * KiB;
 
   bool run_pipeline();
+  size_t lookahead() const;
   // True if the message has ended a request.
   bool handle(const Message& message);
   void skip_to_sync(sql::Failure failed);
@@ -68,6 +71,7 @@ class Connection {
   Prepared prepared_;  // They belong to the session, and must go first.
   ExtendedQuery extended_;
   PipelinePrefetcher prefetcher_;
+  size_t crowd_ = 1;
   bool is_amid_request_ = false;  // Some of its messages have been handled.
   bool skipping_to_sync_ = false;
   bool has_left_ = false;

@@ -102,6 +102,7 @@ void ConnectionLoop::await_turn() {
   pass_.emplace(turnstile_, timeout, is_cancelled, connection_.settings().queue_timeout());
   if (timeout.count() > 0) session_.note_time_in_line(pass_->time_in_line());
   session_.note_turn(pass_->is_refused());
+  connection_.note_crowd(turnstile_.taken_places());
 }
 
 // A listener looks for itself, so that no commit has to wake anybody.

@@ -33,7 +33,7 @@ void DeferredAnswers::add(sql::Dependency dependency, bool reports_settings) {
     latest.clear();
   }
   latest.shrink();
-  queue_.add(entry_);
+  expects_more() ? queue_.hold(entry_) : queue_.add(entry_);
 }
 
 bool DeferredAnswers::is_full() const {
@@ -47,6 +47,13 @@ bool DeferredAnswers::is_full() const {
 }
 
 LogPosition DeferredAnswers::awaited_position() const {
+  for (size_t count = requests_.size(); count > 0; --count) {
+    if (const auto& receipt = requests_[count - 1].answer.receipt) return LogPosition{raw(receipt->seen)};
+  }
+  return {};
+}
+
+LogPosition DeferredAnswers::first_awaited_position() const {
   if (empty() || !requests_.front().answer.receipt) return {};
   return LogPosition{raw(requests_.front().answer.receipt->seen)};
 }

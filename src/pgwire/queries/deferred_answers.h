@@ -40,8 +40,15 @@ class DeferredAnswers {
   bool empty() const { return requests_.empty(); }
   bool has_backlog() const { return transport_.has_backlog(); }
   bool is_full() const;  // DA4.
-  // How far the log must be durable for the first.
+  // How far the log must be durable for all of them, and for the first.
   LogPosition awaited_position() const;
+  LogPosition first_awaited_position() const;
+  // Its connection has more requests to run (AQ4).
+  bool expects_more() const { return !awaits_client_; }
+  // It has none after all, or only the beginning of one.
+  void release() {
+    if (!empty()) queue_.add(entry_);
+  }
   // While this is set, the session is shown as idle just before its last answer leaves (AC3).
   void set_awaits_client(bool awaits) { awaits_client_ = awaits; }
 

@@ -12,7 +12,6 @@ using namespace std::string_view_literals;
 constexpr Bytes describe_unnamed_portal = "D\0\0\0\6P\0"sv;
 constexpr Bytes execute_whole_unnamed_portal = "E\0\0\0\11\0\0\0\0\0"sv;
 constexpr Bytes sync = "S\0\0\0\4"sv;
-constexpr Bytes flush = "H\0\0\0\4"sv;
 constexpr int32_t steps_of_a_statement = 10;
 
 bool take_prefix(Bytes& messages, Bytes prefix) {
@@ -23,11 +22,23 @@ bool take_prefix(Bytes& messages, Bytes prefix) {
 
 }  // namespace
 
-PipelineRunner::PipelineRunner(Prepared& prepared, Bytes messages) : prepared_(prepared) {
+PipelineRunner::PipelineRunner(Prepared& prepared, Bytes messages, size_t lookahead)
+    : prepared_(prepared), version_(prepared.version()) {
+  Bytes rest = messages;
   BindRequest bind;
-  while (take_step(messages, bind)) {
+  bool is_full = false;
+  for (bool is_first = true; !is_full && take_step(rest, bind);) {
+    if (!take_prefix(rest, sync)) continue;
+    pipeline_.end_request();
+    is_full = pipeline_.is_full(lookahead);  // PR4.
+    if (std::exchange(is_first, false) && !rest.empty()) {
+      const size_t records = messages.size() / (messages.size() - rest.size()) + 1;
+      steps_.reserve(pipeline_.reserve_for(records));
+    }
   }
-  has_taken_all_ = messages.empty() || messages == sync || messages == flush || !pipeline_.has_room_for(0);
+  bytes_ = messages.size() - rest.size();
+  has_stopped_short_ =
+      !is_full && pipeline_.size() < sql::statements_ahead && take_message(rest) && !rest.empty();
 }
 
 bool PipelineRunner::take_step(Bytes& messages, BindRequest& bind) {
@@ -62,23 +73,24 @@ void PipelineRunner::fetch(sql::Session& session) {
   io::UnitOfWork::preload_again();
 }
 
-sql::Failure PipelineRunner::run(sql::Session& session, Responder& responder, Inbox& inbox) {
+sql::Failure PipelineRunner::run_next(sql::Session& session, Responder& responder, Inbox& inbox) {
   prepared_.close_portal("");
   sql::Failure failed;
-  size_t steps_run = 0;
-  // Once a step has set an encoding, the rest need converting.
-  while (!failed && steps_run < steps_.size() && responder.client_encoding() == nullptr) {
-    inbox.skip(steps_[steps_run].message_bytes);
-    failed = run_step(steps_run++, session, responder);
-  }
+  do {
+    inbox.skip(steps_[next_].message_bytes);
+    failed = run_step(next_++, session, responder);
+    // Once a step has set an encoding, the rest need converting.
+    if (responder.client_encoding() != nullptr) steps_.resize(next_);
+  } while (!failed && next_ < steps_.size() && !is_at_sync());
   const bool ends_transaction =
       inbox.unread().starts_with(sync) && session.status() == sql::TransactionStatus::idle;
   if (pipeline_.has_live_portal() && !ends_transaction) {  // PR1.
     BoundPortal& portal = prepared_.portal_to_bind("");
-    session.leave_portal(pipeline_, steps_run - 1, portal.portal);
-    portal.result_formats = std::move(steps_[steps_run - 1].result_formats);
+    session.leave_portal(pipeline_, next_ - 1, portal.portal);
+    portal.result_formats = std::move(steps_[next_ - 1].result_formats);
     portal.bound = true;
   }
+  if (is_at_sync()) session.end_record(pipeline_);
   return failed;
 }
 

@@ -1,8 +1,14 @@
 // PipelineRunner is the short way for what drivers send for nearly every statement: a Bind of the unnamed
 // portal, perhaps a Describe of it, and an Execute of all its rows. It takes as many of those as follow one
 // another, decodes them once, and runs each in one step, without a portal. It lives on its task's stack.
+// Such statements and the Sync behind them are a *record*. It takes many records at once, fetches their pages
+// together, and runs them one after another on the connection's own session (journal/records.md).
 //   PR1. The client gets the replies that ExtendedQuery would give, and finds the same portal afterwards.
 //   PR2. It leaves whatever is malformed or unusual to ExtendedQuery, so it has no errors of its own.
+//   PR3. Taking and fetching a record has no effect, and its messages stay in the inbox until it runs. So the
+//        runner can be dropped between any two, and must be once its statements may have changed.
+//   PR4. It stops looking ahead only behind a Sync, unless one request alone is too long. Otherwise a transaction
+//        would wait for the pages of later ones while it held its locks.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -15,16 +21,24 @@ namespace spillway::pgwire {
 
 class PipelineRunner {
  public:
-  // `messages` is the beginning of what the inbox has not handed out.
-  PipelineRunner(Prepared& prepared, Bytes messages);
+  // How many statements that need pages it may look ahead.
+  static constexpr size_t least_lookahead = sql::statements_ahead;
+  static constexpr size_t most_lookahead = sql::lookahead;
 
-  bool is_empty() const { return steps_.empty(); }
-  // False if it has stopped at a message that may be followed by more statements.
-  bool has_taken_all() const { return has_taken_all_; }
+  // `messages` is the beginning of what the inbox has not handed out.
+  PipelineRunner(Prepared& prepared, Bytes messages, size_t lookahead);
+
+  size_t bytes() const { return bytes_; }
+  // Whether it has stopped early, at a message that may be followed by more statements.
+  bool has_stopped_short() const { return has_stopped_short_; }
   void fetch(sql::Session& session);
 
-  // Takes the messages from the inbox as it goes. After a failure the caller skips to the next Sync.
-  [[nodiscard]] sql::Failure run(sql::Session& session, Responder& responder, Inbox& inbox);
+  bool has_next() const { return next_ < steps_.size() && prepared_.version() == version_; }  // PR3.
+  // Runs the statements of the next request, and takes their messages from the inbox. After a failure the
+  // caller skips to the next Sync.
+  [[nodiscard]] sql::Failure run_next(sql::Session& session, Responder& responder, Inbox& inbox);
+  // Whether that was a whole record. The inbox's next message is then its Sync.
+  bool is_at_sync() const { return pipeline_.ends_request(next_ - 1); }
 
  private:
   struct Step {
@@ -38,7 +52,10 @@ class PipelineRunner {
   sql::Failure run_step(size_t position, sql::Session& session, Responder& responder);
 
   Prepared& prepared_;
-  bool has_taken_all_ = false;
+  const uint64_t version_;
+  size_t bytes_ = 0;
+  size_t next_ = 0;
+  bool has_stopped_short_ = false;
   absl::InlinedVector<Step, 6> steps_;
   sql::Pipeline pipeline_;
 };

@@ -40,7 +40,7 @@ constexpr auto statements = std::to_array<Known>({
 std::string describe_portal() { return frame('D', Bytes("P\0", 2)); }
 
 // The replies to a seeded conversation. An Execute with a limit on its rows is not for the PipelineRunner.
-std::vector<std::string> converse(uint64_t seed, int32_t max_rows) {
+std::vector<std::string> converse(uint64_t seed, int32_t max_rows, size_t in_flight) {
   std::vector<std::string> replies;
   with_server({}, [&](TestServer& server) {
     TestClient client = server.log_in();
@@ -52,8 +52,8 @@ std::vector<std::string> converse(uint64_t seed, int32_t max_rows) {
     client.replies();
 
     io::Random random(seed);
-    for (int round = 0; round < 400; ++round) {
-      messages.clear();
+    messages.clear();
+    for (size_t round = 1; round <= 400; ++round) {
       for (uint64_t left = 1 + random.below(6); left > 0; --left) {
         if (random.chance(0.06)) messages += random.chance(0.5) ? describe_portal() : execute_message();
         const size_t chosen = random.below(statements.size());
@@ -66,8 +66,10 @@ std::vector<std::string> converse(uint64_t seed, int32_t max_rows) {
         if (random.chance(0.5)) messages += describe_portal();
         messages += execute_message("", max_rows);
       }
-      client.send(messages + frame('S'));
-      replies.push_back(client.replies());
+      messages += frame('S');
+      if (round % in_flight != 0) continue;
+      client.send(std::exchange(messages, {}));
+      while (replies.size() < round) replies.push_back(client.replies());
       if (replies.back().ends_with("Z(E)") && random.chance(0.6)) client.query("ROLLBACK");
     }
   });
@@ -75,9 +77,10 @@ std::vector<std::string> converse(uint64_t seed, int32_t max_rows) {
 }
 
 TEST(PipelineRunner, ItAnswersAsBindAndExecuteDoOneByOne) {
-  for (uint64_t seed = 1; seed <= 5; ++seed) {
-    const std::vector<std::string> at_once = converse(seed, 0);
-    const std::vector<std::string> one_by_one = converse(seed, 1000);
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const size_t in_flight = seed <= 5 ? 1 : 8;
+    const std::vector<std::string> at_once = converse(seed, 0, in_flight);
+    const std::vector<std::string> one_by_one = converse(seed, 1000, in_flight);
     ASSERT_EQ(at_once.size(), 400);
     for (size_t round = 0; round < at_once.size(); ++round) {
       ASSERT_EQ(at_once[round], one_by_one[round]) << "seed " << seed << ", round " << round;

@@ -37,6 +37,7 @@ const sql::StatementDefinition* Prepared::definition(std::string_view name) cons
 }
 
 void Prepared::cache(std::string_view name, std::shared_ptr<sql::Statement> statement) {
+  ++version_;
   statements_.insert_or_assign(std::string(name), std::move(statement));
 }
 
@@ -50,6 +51,7 @@ void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Stateme
 }
 
 bool Prepared::remove(std::string_view name) {
+  ++version_;
   const bool was_cached = statements_.erase(name) > 0;
   if (name.empty()) return was_cached;
   std::erase(unannounced_, name);
@@ -71,6 +73,7 @@ bool Prepared::deallocate(std::string_view name) {
 }
 
 void Prepared::deallocate_all() {
+  ++version_;
   unannounced_.clear();
   absl::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
   if (!named().empty()) profiles_.change([](sql::SessionProfile& next) { next.parsed = {}; });

@@ -39,6 +39,8 @@ class Prepared {
   const std::shared_ptr<sql::Statement>* statement(std::string_view name) const;
   // Null unless the name is taken.
   const sql::StatementDefinition* definition(std::string_view name) const;
+  // It changes whenever a statement is replaced or goes.
+  uint64_t version() const { return version_; }
   void cache(std::string_view name, std::shared_ptr<sql::Statement> statement);
 
   // For Parse and Close. A Parse closes its name first.
@@ -89,6 +91,7 @@ class Prepared {
   bool remove(std::string_view name);
 
   sql::ProfileHistory& profiles_;
+  uint64_t version_ = 0;
   mutable std::array<Place, 8> recent_places_;
   mutable size_t places_noted_ = 0;
   ByName<std::shared_ptr<sql::Statement>> statements_;

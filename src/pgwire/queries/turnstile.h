@@ -66,6 +66,7 @@ class alignas(cache_line_bytes) Turnstile {
     io::Wakeup called_;
   };
 
+  size_t taken_places() const { return taken_; }
   bool is_overloaded() const {
     return !line_.empty() && line_.first()->since_ + wait_under_overload <= io::now();
   }

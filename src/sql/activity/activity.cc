@@ -152,6 +152,11 @@ void Activity::fail_statement(SqlState state) {
   if (time >= slow_statement_time_) log_as_slow(time, fmt::format("error {}", state.code), {});
 }
 
+void Activity::count_record(bool begins_batch) {
+  registry_.records.add();
+  if (begins_batch) registry_.record_batches.add();
+}
+
 void Activity::log_as_slow(io::Duration time, std::string_view outcome, std::string_view text) {
   const PageReads reads = PageReads::current().since(reads_before_statement_);
   registry_.slow_log().write([&] {

@@ -114,6 +114,7 @@ class Activity {
   // Both log the statement if it was slow. One that is fetched in parts ends once for each.
   void end_statement(const Fingerprint& fingerprint, uint64_t rows, bool is_first_part = true);
   void fail_statement(SqlState state);
+  void count_record(bool begins_batch);
   void become_idle(ActivityState state);
 
   // ---- For any thread

@@ -233,6 +233,11 @@ void ActivityMonitor::report(MetricsVisitor& visitor) const {
       prober_.sessions_ended());
   visitor.counter("idle_blockers_total", "Sessions that idle_blocker_timeout has ended",
                   idle_blockers_.value());
+  visitor.counter("records_total",
+                  "Requests of prepared statements that were decoded and fetched whole, as records",
+                  sessions_.records.value());
+  visitor.counter("record_batches_total", "Runs of such requests that one connection has taken together",
+                  sessions_.record_batches.value());
   if (found.blockers.empty()) found.blockers.emplace_back();  // So that the metric always exists.
   for (const Blocker& blocker : found.blockers) {
     visitor.gauge("blocker_seconds", "How long a session has kept others waiting", blocker.blocking_s,

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/latch.h"
+#include "base/metrics.h"
 #include "sql/activity/activity.h"
 #include "sql/activity/slow_log.h"
 #include "sql/activity/statement_statistics.h"
@@ -31,6 +32,9 @@ class ActivityRegistry {
   std::optional<ActivityReport> report_of(int32_t backend_id);
   // Empty if it is not waiting, or there is no such session.
   std::vector<int32_t> blockers_of(int32_t backend_id);
+
+  spillway::Counter records;  // Requests that have run as such (pgwire/queries/pipeline_runner.h).
+  spillway::Counter record_batches;
 
  private:
   friend class Activity;

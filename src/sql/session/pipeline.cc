@@ -19,23 +19,36 @@ constexpr io::Duration most_for_hints = std::chrono::milliseconds(5);
 }  // namespace
 
 void Pipeline::add(Statement& statement, std::span<const RawParameter> parameters) {
-  calls_.push_back({&statement, raw_.size()});
-  has_hints_ |= !statement.plan().hints.empty();
+  calls_.push_back({&statement, static_cast<uint32_t>(raw_.size())});
+  hinted_calls_ += statement.plan().hints.empty() ? 0 : 1;
   for (const RawParameter& parameter : parameters) {
     raw_.push_back(parameter);
     values_.emplace_back();
   }
 }
 
+void Pipeline::end_request() {
+  calls_.back().ends_request = true;
+  ended_calls_ = static_cast<uint32_t>(calls_.size());
+  ended_parameters_ = static_cast<uint32_t>(raw_.size());
+}
+
+size_t Pipeline::reserve_for(size_t times) {
+  calls_.reserve(std::min(times * calls_.size(), 2 * lookahead));
+  raw_.reserve(std::min(times * raw_.size(), max_parameters));
+  values_.reserve(raw_.capacity());
+  return calls_.capacity();
+}
+
 void Pipeline::clear() {
   calls_.clear();
   raw_.clear();
   values_.clear();
-  has_hints_ = false;
+  hinted_calls_ = ended_calls_ = ended_parameters_ = 0;
 }
 
 // In one transaction, since the rows that are fetched for that go when it ends.
-bool Pipeline::is_batch_of_writes() const {
+bool Pipeline::is_batch_of_writes(bool is_in_block) const {
   constexpr size_t statements_of_a_batch = 16;
   if (calls_.size() < statements_of_a_batch) return false;
   bool has_ended = false;
@@ -43,7 +56,7 @@ bool Pipeline::is_batch_of_writes() const {
     const Plan& plan = call.statement->plan();
     const bool writes_its_keys = plan.writes_as == "INSERT" || !plan.changed_rows.empty();
     if (!plan.hints.empty() && (has_ended || !writes_its_keys)) return false;
-    has_ended |= plan.ends_failed_block;
+    has_ended |= plan.ends_failed_block || (call.ends_request && !is_in_block);
   }
   return true;
 }

@@ -1,5 +1,5 @@
 // Pipeline is a list of prepared statements with their parameters, which a client has sent together and wants
-// run to their ends. It lives on its task's stack, and points into the client's messages.
+// run to their ends. They may be those of several requests. It lives on its task's stack, and points into the client's messages.
 //   PL1. The keys of all its statements are found and fetched together, before the first of them locks a row.
 //   PL2. Working out those keys changes nothing, and ignores bad input. Each statement raises its own errors
 //        when its turn comes.
@@ -21,11 +21,22 @@ namespace spillway::sql {
 class Pipeline {
  public:
   size_t size() const { return calls_.size(); }
+  // In the request that is being added.
   bool has_room_for(size_t parameters) const {
-    return calls_.size() < statements_ahead && raw_.size() + parameters <= max_parameters;
+    return calls_.size() - ended_calls_ < statements_ahead &&
+           raw_.size() - ended_parameters_ + parameters <= max_parameters;
+  }
+  // Whether it should take no further request, if it may look so many statements with keys ahead.
+  bool is_full(size_t lookahead) const {
+    return hinted_calls_ >= lookahead || calls_.size() >= 2 * lookahead || raw_.size() >= 4 * lookahead;
   }
   // There are as many parameters as the statement has. It and their bytes must outlive the pipeline.
   void add(Statement& statement, std::span<const RawParameter> parameters);
+  // A Sync follows the statement that was added last.
+  void end_request();
+  bool ends_request(size_t position) const { return calls_[position].ends_request; }
+  // Makes room for so many times what it has, within bounds. Gives the number of statements.
+  size_t reserve_for(size_t times);
   void clear();
   // Whether the statement that ran last would have left a live portal. See Session::leave_portal().
   bool has_live_portal() const { return running_ && running_->is_live(); }
@@ -38,10 +49,11 @@ class Pipeline {
 
   struct Call {
     Statement* statement;
-    size_t first_parameter;
+    uint32_t first_parameter;
+    bool ends_request = false;
   };
 
-  bool is_batch_of_writes() const;
+  bool is_batch_of_writes(bool is_in_block) const;
   void gather_keys(KeyBatch& keys, const TimeContext& time);
   void add_keys_of(const Call& call, KeyBatch& keys, const TimeContext& time);
   std::span<const Value> read_parameters(const Call& call, const TimeContext& time, Arena& arena);
@@ -49,7 +61,10 @@ class Pipeline {
   absl::InlinedVector<Call, 6> calls_;
   absl::InlinedVector<RawParameter, usual_parameters> raw_;
   absl::InlinedVector<Value, usual_parameters> values_;  // NULL until it has been read for good.
-  bool has_hints_ = false;
+  uint32_t hinted_calls_ = 0;
+  uint32_t ended_calls_ = 0;  // These two are of the requests that have ended.
+  uint32_t ended_parameters_ = 0;
+  bool has_run_record_ = false;
   std::optional<Portals::Member> running_;  // In place of a portal, which would have gone cold.
 };
 

@@ -298,6 +298,12 @@ void Session::leave_portal(Pipeline& pipeline, size_t position, Portal& portal) 
   state_->block.portals().replace_youngest(*pipeline.running_, *portal.member_);
 }
 
+void Session::end_record(Pipeline& pipeline) {
+  pipeline.running_->end();
+  pipeline.running_->run.reset();
+  state_->activity.count_record(/*begins_batch=*/!std::exchange(pipeline.has_run_record_, true));
+}
+
 Failure Session::sync() {
   const absl::Cleanup end = [this] { end_request(); };
   cost_of_fetch_ = {};
@@ -385,13 +391,14 @@ void Session::preload_for_confirm() const {
 }
 
 bool Session::fetch(Pipeline& pipeline) {
-  if (!pipeline.has_hints_ || state_->queue_refusal != SessionState::QueueRefusal::none) return false;
+  if (pipeline.hinted_calls_ == 0 || state_->queue_refusal != SessionState::QueueRefusal::none) return false;
   begin_request();
   const io::Instant began = io::recent_time();
   const PageReads before = PageReads::current();
   KeyBatch keys(state_->transaction);
   pipeline.gather_keys(keys, state_->time());
-  const bool has_waited = pipeline.is_batch_of_writes() ? keys.fetch_to_change() : keys.fetch();
+  const bool has_waited =
+      pipeline.is_batch_of_writes(state_->block.is_explicit()) ? keys.fetch_to_change() : keys.fetch();
   if (has_waited) state_->activity.note_pause();
   cost_of_fetch_ = {io::recent_time() - began, PageReads::current().since(before)};
   return has_waited;

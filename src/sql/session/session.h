@@ -107,6 +107,8 @@ class Session {
                             Completion& completion);
   // Makes the portal that the statement at `position`, which ran last, would have left.
   void leave_portal(Pipeline& pipeline, size_t position, Portal& portal);
+  // Before the sync() of a request that has run from the pipeline, and after any leave_portal().
+  void end_record(Pipeline& pipeline);
   // Commits the implicit transaction, if there is one.
   [[nodiscard]] Failure sync();
   // Drops its temporary tables, which may wait for the log. Without this, the next primary does.

@@ -108,6 +108,8 @@ void Scenario::tally_repairs() {
     for (const char* name :
          {"standby_storage_reads_total", "standby_remote_reads_total", "standby_refilled_pages_total"})
       tally_[name] += readings.level(name);
+    tally_["records behind another"] +=
+        readings.level("records_total") - readings.level("record_batches_total");
     if (readings.level("standby_bad_records_total") > 0)
       bank_.model().violate(
           fmt::format("RP3: the redo that {} has followed did not fit its pages", node->name()));

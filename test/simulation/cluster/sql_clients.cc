@@ -209,11 +209,12 @@ Status SqlClients::commit(Session& session, TransactionNumber number, const std:
 Status SqlClients::commit_and_look_up(Session& session, TransactionNumber number,
                                       const std::string& statements, Bytes messages, uint64_t id) {
   const std::string query = fmt::format("{} WHERE id = {}", select_wallets, id);
-  const std::string first =
-      messages.empty() ? pgwire::query_message(statements + "; COMMIT") : std::string(messages);
+  const std::string both =
+      messages.empty() ? pgwire::query_message(statements + "; COMMIT") + pgwire::query_message(query)
+                       : prepare_anew("look", fmt::format("{} WHERE id = $1", select_wallets)) +
+                             std::string(messages) + call("look", {fmt::to_string(id)}) + pgwire::frame('S');
   const Moment sent_at = model_.now();
-  if (Status committed = commit(session, number, statements, first + pgwire::query_message(query));
-      !committed.ok()) {
+  if (Status committed = commit(session, number, statements, both); !committed.ok()) {
     session.connection.reset();
     return committed;
   }

@@ -61,7 +61,7 @@ class SqlClients {
   // reads. With a replica, it is that one's first copy.
   Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count,
                         Replica* replica = nullptr);
-  // The query for one wallet goes out together with the commit (N9).
+  // The query for one wallet goes out together with the commit (N9). Behind `messages` it is a record.
   Status commit_and_look_up(Session& session, TransactionNumber number, const std::string& statements,
                             Bytes messages, uint64_t id);
   Status commit(Session& session, TransactionNumber number, const std::string& statements,
