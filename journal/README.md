@@ -73,6 +73,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [Which pages does a full memory node get?](admission-to-remote-memory.md) | Those that are missed twice, or all while the hot set moves |
 | [When are a pipeline's pages fetched?](pipeline-prefetch.md) | All at once, before its first statement runs |
 | [How do many transactions in flight share one wait?](no-wait-at-a-sync.md) | Each request leaves its answer with a receipt, and the connection runs on |
+| [Do whole transactions need sessions of their own?](records.md) | No. They are decoded, fetched and answered together, and run on the session of their connection |
 | [How does a pipeline run?](pipelines-in-one-step.md) | All its keys are fetched first, and then each statement runs in one step, in warm memory |
 | [What do flat lists, and one queue for a worker's answers, gain?](flat-lists.md) | About 2%. The rest of a payment's time is in the kernel, the engine and the client |
 | [Where does a prepared statement lose its time?](short-path.md) | In cold memory, so state is loaded ahead and each leaf is found once |
