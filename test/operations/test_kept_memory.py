@@ -27,7 +27,7 @@ def segment_of(cluster, name):
 
 def segments():
     header, *rows = (line.split() for line in Path("/proc/sysvipc/shm").read_text().splitlines())
-    return {row[1]: dict(zip(header, row)) for row in rows}
+    return {row[1]: dict(zip(header, row, strict=True)) for row in rows}
 
 
 def stop(cluster, names, number):
