@@ -14,6 +14,7 @@ namespace spillway::gateway {
 
 struct Options {
   ClusterId cluster{};
+  std::string name = "gateway";  // For the primary's log.
   // The addresses at which nodes call the database nodes. It is called every so often, on the worker that
   // started the gateway, and must not suspend.
   std::function<std::vector<io::Address>()> databases;

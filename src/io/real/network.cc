@@ -1,9 +1,12 @@
 #include "io/real/network.h"
 
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sanitizer/tsan_interface.h>
+#include <sys/stat.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <atomic>
@@ -217,7 +220,7 @@ class TcpSocket final : public Socket {
   const Address peer_;
 };
 
-class TcpListener final : public Listener {
+class TcpListener : public Listener {
  public:
   TcpListener(Descriptor socket, Address address)
       : socket_(std::move(socket)), address_(std::move(address)) {}
@@ -229,7 +232,8 @@ class TcpListener final : public Listener {
     SocketAddress peer;
     const int result = Ring::of_this_task().perform(socket_, operation::Accept{&peer}, deadline);
     if (result < 0) return socket_error(-result, "accepting on", address_);
-    return std::make_unique<TcpSocket>(Descriptor(result), peer.to_address());
+    return std::make_unique<TcpSocket>(
+        Descriptor(result), peer.family() == AF_UNIX ? Address{"127.0.0.1", 0} : peer.to_address());
   }
 
   Address address() const override { return address_; }
@@ -238,6 +242,56 @@ class TcpListener final : public Listener {
   const Descriptor socket_;
   const Address address_;
 };
+
+constexpr int backlog = 8192;  // Every client reconnects at once after a failover.
+
+class PathListener final : public TcpListener {
+ public:
+  // It listens under another name first, so that a caller always finds either it or its predecessor.
+  static Result<std::unique_ptr<Listener>> open(const std::string& path) {
+    const auto failure = [&](std::string_view reason) {
+      return error(Code::unavailable, "listening at {}: {}", path, reason);
+    };
+    const std::string draft = fmt::format("{}.{:x}", path, getpid());
+    sockaddr_un local{.sun_family = AF_UNIX};
+    if (draft.size() >= sizeof local.sun_path) return failure("the path is too long for a Unix socket");
+    std::ranges::copy(draft, local.sun_path);
+    struct stat file{};
+    if (lstat(path.c_str(), &file) == 0 && !S_ISSOCK(file.st_mode)) return failure("another file is there");
+    if (lstat(draft.c_str(), &file) == 0 && S_ISSOCK(file.st_mode)) unlink(draft.c_str());
+
+    Descriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (!socket.is_valid() || bind(socket.number(), reinterpret_cast<sockaddr*>(&local), sizeof local) != 0)
+      return failure(std::strerror(errno));
+    // As with PostgreSQL, the directory's permissions say who may call.
+    if (chmod(draft.c_str(), ACCESSPERMS) != 0 || ::listen(socket.number(), backlog) != 0 ||
+        lstat(draft.c_str(), &file) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
+      const Status failed = failure(std::strerror(errno));
+      unlink(draft.c_str());
+      return failed;
+    }
+    return std::make_unique<PathListener>(std::move(socket), path, file.st_ino);
+  }
+
+  PathListener(Descriptor socket, const std::string& path, ino_t inode)
+      : TcpListener(std::move(socket), {path, 0}), path_(path), inode_(inode) {}
+  ~PathListener() override {
+    struct stat file{};
+    if (lstat(path_.c_str(), &file) == 0 && file.st_ino == inode_) unlink(path_.c_str());
+  }
+
+ private:
+  const std::string path_;
+  const ino_t inode_;
+};
+
+// The kernel would share the callers among all that listen at the port, and reset those that still queue for
+// one when it closes. This gives them all to the second, if there is one.
+void prefer_successor(const Descriptor& listening) {
+  sock_filter choose_second = BPF_STMT(BPF_RET | BPF_K, 1);
+  const sock_fprog program{.len = 1, .filter = &choose_second};
+  setsockopt(listening.number(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program);
+}
 
 Result<Descriptor> connect_to(SocketAddress remote, const Address& address, Deadline deadline) {
   if (is_cancelled()) return socket_error(ECANCELED, "connecting to", address);
@@ -256,17 +310,13 @@ class TcpNetwork final : public Network {
   ~TcpNetwork() override { std::this_thread::sleep_for(distance_.round_trip); }
 
   Result<std::unique_ptr<Listener>> listen(const Address& address) override {
-    // Unbounded: the resolver has time limits of its own.
-    ASSIGN_OR_RETURN(const std::vector<SocketAddress> found, resolver_.resolve(address, no_deadline));
-    SocketAddress local = found.front();
-    Descriptor socket(::socket(local.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
-    if (!socket.is_valid()) return socket_error(errno, "listening on", address);
-    set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-    if (bind(socket.number(), local.raw(), local.size) != 0 || ::listen(socket.number(), backlog) != 0 ||
-        getsockname(socket.number(), local.raw(), &local.size) != 0) {
-      return socket_error(errno, "listening on", address);
-    }
-    return std::make_unique<TcpListener>(std::move(socket), Address{address.host, local.to_address().port});
+    return open_port(address, /*is_shared=*/false);
+  }
+  Result<std::unique_ptr<Listener>> listen_shared(const Address& address) override {
+    return open_port(address, /*is_shared=*/true);
+  }
+  Result<std::unique_ptr<Listener>> listen_at_path(const std::string& path) override {
+    return PathListener::open(path);
   }
 
   Result<std::unique_ptr<Socket>> connect(const Address& address, Deadline deadline) override {
@@ -287,7 +337,21 @@ class TcpNetwork final : public Network {
   std::string trouble_with_names() const override { return resolver_.trouble(); }
 
  private:
-  static constexpr int backlog = 8192;  // Every client reconnects at once after a failover.
+  Result<std::unique_ptr<Listener>> open_port(const Address& address, bool is_shared) {
+    // Unbounded: the resolver has time limits of its own.
+    ASSIGN_OR_RETURN(const std::vector<SocketAddress> found, resolver_.resolve(address, no_deadline));
+    SocketAddress local = found.front();
+    Descriptor socket(::socket(local.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (!socket.is_valid()) return socket_error(errno, "listening on", address);
+    set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    if (is_shared) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+    if (bind(socket.number(), local.raw(), local.size) != 0 || ::listen(socket.number(), backlog) != 0 ||
+        getsockname(socket.number(), local.raw(), &local.size) != 0) {
+      return socket_error(errno, "listening on", address);
+    }
+    if (is_shared) prefer_successor(socket);
+    return std::make_unique<TcpListener>(std::move(socket), Address{address.host, local.to_address().port});
+  }
 
   // Each address of a name gets its part of the time, since a dead machine does not even refuse.
   Result<Descriptor> open_connection(const Address& address, Deadline deadline) {

@@ -1,7 +1,6 @@
 #include "pgwire/login/startup.h"
 
 #include <algorithm>
-#include <array>
 
 #include "sql/types/codecs/big_endian.h"
 #include "sql/types/text_scanner.h"
@@ -9,26 +8,9 @@
 namespace spillway::pgwire {
 namespace {
 
-constexpr size_t max_packet_bytes = 10'000;
 // Each takes some 70 bytes during the login, however short it is. There are fewer settings than this.
 constexpr size_t max_settings = 128;
 constexpr uint32_t version_3 = 3 << 16;
-constexpr uint32_t cancel_code = 80877102;
-constexpr uint32_t tls_code = 80877103;
-constexpr uint32_t gss_code = 80877104;
-
-// These packets have a length but no type.
-Result<std::string> read_packet(io::Socket& socket, io::Deadline deadline) {
-  std::string packet(sizeof(uint32_t), '\0');
-  RETURN_IF_ERROR(socket.read_exactly(packet, deadline));
-  const size_t size = big_endian(load<uint32_t>(packet.data()));
-  if (size < 2 * sizeof(uint32_t) || size > max_packet_bytes) {
-    return error(Code::invalid_argument, "invalid length of startup packet");
-  }
-  packet.resize(size - sizeof(uint32_t));
-  RETURN_IF_ERROR(socket.read_exactly(packet, deadline));
-  return packet;
-}
 
 // Words are separated by white space, and a backslash protects the next character.
 std::vector<std::string> words_of(std::string_view line) {
@@ -99,44 +81,22 @@ Result<Startup> decode_startup(uint32_t version, Bytes body, Replies& replies) {
   return startup;
 }
 
-Result<CancelKey> decode_cancel_key(Decoder& decoder) {
-  const CancelKey key{sql::get_big_endian<int32_t>(decoder), sql::get_big_endian<int32_t>(decoder)};
-  RETURN_IF_ERROR(decoder.finish("cancel request"));
-  return key;
-}
-
 }  // namespace
-
-std::optional<CancelKey> read_cancel_request(io::Socket& socket, io::Deadline deadline) {
-  std::array<char, 4 * sizeof(uint32_t)> packet{};
-  if (!socket.read_exactly(packet, deadline).ok()) return std::nullopt;
-  Decoder decoder(Bytes(packet.data(), packet.size()));
-  const auto size = sql::get_big_endian<uint32_t>(decoder);
-  const auto code = sql::get_big_endian<uint32_t>(decoder);
-  if (size != packet.size() || code != cancel_code) return std::nullopt;
-  return *decode_cancel_key(decoder);
-}
 
 Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const io::TlsContext* tls,
                                                       io::Deadline deadline) {
-  // libpq may ask for GSSAPI, then for TLS, before it introduces itself.
-  for (int packets = 0; packets < 3; ++packets) {
-    ASSIGN_OR_RETURN(const std::string packet, read_packet(link.socket(), deadline));
-    Decoder decoder(packet);
-    const auto code = sql::get_big_endian<uint32_t>(decoder);
-    if (code == cancel_code) {
-      ASSIGN_OR_RETURN(const CancelKey key, decode_cancel_key(decoder));
-      return key;
-    }
-    if (code != tls_code && code != gss_code) {
-      ASSIGN_OR_RETURN(Startup startup, decode_startup(code, decoder.rest(), link.replies()));
-      return startup;
-    }
-    const bool agreed = code == tls_code && tls != nullptr && !link.is_encrypted();
-    RETURN_IF_ERROR(link.socket().write(agreed ? "S" : "N", deadline));
-    if (agreed) RETURN_IF_ERROR(link.encrypt(*tls, deadline));
-  }
-  return error(Code::invalid_argument, "too many requests for encryption");
+  const auto encrypt = [&]() -> Result<io::Socket*> {
+    RETURN_IF_ERROR(link.encrypt(*tls, deadline));
+    return &link.socket();
+  };
+  const bool offers_tls = tls != nullptr && !link.is_encrypted();
+  ASSIGN_OR_RETURN(const Greeting greeting,
+                   read_greeting(link.socket(), offers_tls ? Encryption(encrypt) : std::nullopt, deadline));
+  if (const auto* key = std::get_if<CancelKey>(&greeting)) return *key;
+  Decoder decoder(Bytes(std::get<std::string>(greeting)).substr(sizeof(uint32_t)));
+  const auto version = sql::get_big_endian<uint32_t>(decoder);
+  ASSIGN_OR_RETURN(Startup startup, decode_startup(version, decoder.rest(), link.replies()));
+  return startup;
 }
 
 }  // namespace spillway::pgwire

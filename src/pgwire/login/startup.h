@@ -1,12 +1,12 @@
 // What a client says first: whether it wants TLS, and then either who it is or whom to cancel.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <utility>
 #include <variant>
 #include <vector>
 
+#include "pgwire/login/greeting.h"
 #include "pgwire/wire/link.h"
 
 namespace spillway::pgwire {
@@ -21,8 +21,5 @@ struct Startup {
 // `tls` is null if the server offers none. Nothing beyond these messages is read from the socket.
 Result<std::variant<Startup, CancelKey>> read_startup(Link& link, const io::TlsContext* tls,
                                                       io::Deadline deadline);
-
-// For a client that has hung up: the only thing that it can still want.
-std::optional<CancelKey> read_cancel_request(io::Socket& socket, io::Deadline deadline);
 
 }  // namespace spillway::pgwire

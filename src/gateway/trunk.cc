@@ -1,0 +1,160 @@
+#include "gateway/trunk.h"
+
+#include <type_traits>
+
+#include "base/check.h"
+
+namespace spillway::gateway {
+namespace {
+
+constexpr io::Duration watch_interval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+Trunk::Trunk(Shared& shared, uint16_t index, std::function<void(const frames::Welcome&)> on_welcome)
+    : shared_(shared),
+      index_(index),
+      on_welcome_(std::move(on_welcome)),
+      link_(shared, index, *this),
+      tasks_(shared.environment) {
+  ++shared_.trunks;
+  tasks_.spawn([this] { keep_watch(); });
+}
+
+Trunk::~Trunk() {
+  CHECK(stream_count_ == 0);
+  tasks_.cancel_and_join();
+  link_.stop();
+}
+
+void Trunk::for_each_stream(auto&& visit) {
+  for (const Slot& slot : slots_) {
+    if (slot.stream != nullptr) visit(*slot.stream);
+  }
+}
+
+Stream* Trunk::find(frames::StreamId id) const {
+  const auto number = static_cast<size_t>(id);
+  return number < slots_.size() ? slots_[number].stream : nullptr;
+}
+
+std::optional<uint32_t> Trunk::take_free_id() {
+  if (!free_ids_.empty()) {
+    const uint32_t id = free_ids_.top();
+    free_ids_.pop();
+    return id;
+  }
+  if (slots_.size() == frames::max_streams) return std::nullopt;
+  slots_.emplace_back();
+  return slots_.size() - 1;
+}
+
+void Trunk::serve(const Client& client) {
+  const std::optional<uint32_t> id = take_free_id();
+  if (!id) return turn_away(shared_, client.socket, spell(Farewell::too_many_clients));
+  Stream stream(shared_, link_, {index_, frames::StreamId{*id}}, client);
+  slots_[*id].stream = &stream;
+  ++stream_count_;
+  if (link_.is_connected()) stream.attach();
+  stream.read_requests();
+  slots_[*id] = {.awaits_closed = stream.is_known_to_primary()};
+  if (!slots_[*id].awaits_closed) free_ids_.push(*id);
+  --stream_count_;
+  stream.finish_replies();
+}
+
+void Trunk::cancel(CancelKey key, std::optional<frames::StreamId> stream) {
+  const io::Deadline deadline = io::after(shared_.options.hold_timeout);
+  const auto own_stream = [&]() -> Stream* {
+    Stream* found = stream ? find(*stream) : nullptr;
+    return found != nullptr && found->has_key(key) ? found : nullptr;
+  };
+  if (Stream* own = own_stream()) own->note_cancel_request();
+  // Otherwise it would overtake the requests that are sent again.
+  const auto can_be_sent = [&] { return own_stream() ? !own_stream()->is_resuming() : link_.is_connected(); };
+  if (!changed_.wait_until(deadline, can_be_sent).ok()) return;
+  if (own_stream() != nullptr && !own_stream()->is_known_to_primary()) return;  // Its Resume will say so.
+  const uint64_t tag = ++last_cancel_tag_;
+  cancels_.insert(tag);
+  link_.send(frames::Cancel{tag, key.first, key.second});
+  changed_.wait_until(deadline, [&] { return !cancels_.contains(tag); }).ignore();  // TK2.
+  cancels_.erase(tag);
+}
+
+void Trunk::end_streams_between_transactions() {
+  for_each_stream([](Stream& stream) { stream.end_between_transactions(); });
+}
+
+void Trunk::on_connected(const frames::Welcome& welcome) {
+  note_liveness();
+  attach_held_streams();
+  changed_.notify();
+  on_welcome_(welcome);
+}
+
+// Those whose clients wait go first.
+void Trunk::attach_held_streams() {
+  has_returned_streams_ = false;
+  for (const bool awaits_answer : {true, false}) {
+    for_each_stream([&](Stream& stream) {
+      if (stream.is_held() && stream.awaits_answer() == awaits_answer) stream.attach();
+    });
+  }
+}
+
+void Trunk::on_disconnected() {
+  note_liveness();
+  for (uint32_t id = 0; id < slots_.size(); ++id) {
+    if (std::exchange(slots_[id].awaits_closed, false)) free_ids_.push(id);
+  }
+  for_each_stream([](Stream& stream) { stream.detach(); });
+  cancels_.clear();
+  changed_.notify();
+}
+
+void Trunk::route(const auto& frame) {
+  const auto id = static_cast<uint32_t>(frame.stream);
+  if (id >= slots_.size()) return;
+  Slot& slot = slots_[id];
+  constexpr bool is_last = std::is_same_v<decltype(frame), const frames::Closed&>;
+  if (is_last && std::exchange(slot.awaits_closed, false)) free_ids_.push(id);
+  if (slot.stream == nullptr || !slot.stream->is_known_to_primary() || (slot.stream->has_ended() && !is_last))
+    return;
+  slot.stream->take(frame);
+  if (is_last && slot.stream->is_held()) has_returned_streams_ = true;
+  if (!std::exchange(slot.is_unsettled, true)) unsettled_.push_back(id);
+}
+
+// A client gets all that a batch has for it in one write.
+void Trunk::on_frames(std::span<const frames::PrimaryFrame> batch) {
+  for (const frames::PrimaryFrame& frame : batch) std::visit([this](const auto& one) { route(one); }, frame);
+  for (const uint32_t id : unsettled_) {
+    slots_[id].is_unsettled = false;
+    slots_[id].stream->settle();
+  }
+  unsettled_.clear();
+  changed_.notify();
+}
+
+void Trunk::keep_watch() {
+  do {
+    link_.follow_databases();
+    note_liveness();
+    if (!is_live_ || has_returned_streams_) {
+      const io::Instant now = io::now();
+      for_each_stream([&](Stream& stream) {
+        if (!is_live_ || stream.is_held()) stream.note_outage(now);
+      });
+    }
+    if (has_returned_streams_ && link_.is_connected()) attach_held_streams();
+  } while (io::sleep_for(watch_interval).ok());
+}
+
+void Trunk::note_liveness() {
+  if (link_.is_live() == is_live_) return;
+  is_live_ = !is_live_;
+  is_live_ ? ++shared_.live_trunks : --shared_.live_trunks;
+  if (is_live_) for_each_stream([](Stream& stream) { stream.note_end_of_outage(); });
+}
+
+}  // namespace spillway::gateway

@@ -1,0 +1,51 @@
+#include "gateway/trunk_group.h"
+
+#include <algorithm>
+
+namespace spillway::gateway {
+
+TrunkGroup::TrunkGroup(Shared& shared)
+    : shared_(shared), may_grow_(shared.options.links_per_worker == 0), is_sized_(!may_grow_) {
+  grow_to(std::max<size_t>(shared.options.links_per_worker, 1));
+}
+
+void TrunkGroup::grow_to(size_t trunks) {
+  const size_t workers = shared_.environment.worker_count();
+  while (trunks_.size() < std::min(trunks, frames::max_trunks / workers)) {
+    const size_t index = io::worker_index() + trunks_.size() * workers;
+    trunks_.push_back(std::make_unique<Trunk>(
+        shared_, index, [this](const frames::Welcome& welcome) { note_welcome(welcome); }));
+  }
+}
+
+// A stream stays on its trunk, and a trunk keeps one worker of the primary busy at most.
+void TrunkGroup::note_welcome(const frames::Welcome& welcome) {
+  const size_t workers = shared_.environment.worker_count();
+  const size_t share = welcome.workers / workers + (io::worker_index() < welcome.workers % workers ? 1 : 0);
+  if (may_grow_) grow_to(share);
+  is_sized_ = true;
+  sized_.notify();
+}
+
+void TrunkGroup::serve(const Client& client) {
+  // Otherwise all who come before the first primary would share one trunk for good.
+  const io::Deadline deadline = io::after(shared_.options.hold_timeout);
+  while (!is_sized_) {
+    if (client.socket.has_peer_closed()) return;
+    if (io::now() >= deadline || io::is_cancelled())
+      return turn_away(shared_, client.socket, spell(Farewell::no_primary));
+    sized_.wait(std::min(deadline, io::after(std::chrono::seconds(1)))).ignore();
+  }
+  (*std::ranges::min_element(trunks_, {}, &Trunk::stream_count))->serve(client);
+}
+
+void TrunkGroup::cancel(CancelKey key, std::optional<StreamPlace> place) {
+  if (!place) return trunks_.front()->cancel(key, std::nullopt);
+  trunks_[place->trunk / shared_.environment.worker_count()]->cancel(key, place->stream);
+}
+
+void TrunkGroup::end_streams_between_transactions() {
+  for (const std::unique_ptr<Trunk>& trunk : trunks_) trunk->end_streams_between_transactions();
+}
+
+}  // namespace spillway::gateway
