@@ -26,11 +26,16 @@ The patch of the low byte fits, and 0.4.0 served 0x0107 from then on, which nobo
 | Who checks the proof | For | Against |
 |---|---|---|
 | Only a store that has failed to apply the record | It costs nothing while redo applies. A flipped bit in a row's text heals when the page is evicted | The mixed balance is served in silence, for ever |
-| Every store, always (chosen) | The mix is an error, and the operator learns of the bad memory. The simulation now checks every blind write | A flipped bit in the text quarantines a page. A release from the primary's cache then keeps that bit |
+| Every store, always (chosen) | The mix is an error, and the operator learns of the bad memory. The simulation now checks every blind write | A flipped bit in the text quarantines a page. A release from the primary's cache must then not trust that copy (below) |
 | The caches too | No memory node could serve the mix until its copy is dropped | A memory node would read 400 cold bytes to change two. Not built |
 
 If the patches fit and the proof fails, the quarantined page takes them. Most of a row is not next to the patch, so the result is usually right, and to skip them would lose every later change of that row too.
 So a row in a range that is reported as doubtful may lack a part of a change.
+
+At first a release took any cached copy for sound. So it stored the flipped bit, and said that no row was lost. Now the stores mark a page on which a result stayed unproven, or on which a patch that rewrote the row has repeated its damaged bytes,
+and a repair names the rows of every such leaf of its table. It finds them by the outlines that `verify` uses, since a store may not have applied the record yet.
+We also thought of comparing the cache's copy with the stored one, which would name the very row. That misses a memory node's copy, which has the same mix as the stores. It also
+needs both at one version, and a busy leaf never stands still.
 
 What no format can show is damage to a row that is only read, or that is copied whole, as in a split or a change of the catalog. That is a limit in the README.
 

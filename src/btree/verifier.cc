@@ -5,25 +5,13 @@
 #include <vector>
 
 #include "btree/access/node.h"
+#include "btree/structure/page_set.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
 #include "page/page_source.h"
 
 namespace spillway::btree {
 namespace {
-
-class PageSet {
- public:
-  bool contains(PageId id) const { return raw(id) < members_.size() && members_[raw(id)]; }
-  PageId end() const { return PageId{members_.size()}; }
-  void insert(PageId id) {
-    if (raw(id) >= members_.size()) members_.resize(raw(id) + 1);
-    members_[raw(id)] = true;
-  }
-
- private:
-  std::vector<bool> members_;
-};
 
 // It grows in steps, since clearing the table for 1.5 TB in one go would hold up a worker for half a second.
 class OutlineTable {

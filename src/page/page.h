@@ -14,6 +14,8 @@
 //       leaves the generation out.
 //   G8. A slice may lie in less memory than a page: its extent. Only assign() copies such a one. A change
 //       that exceeds room_bytes() fails, and a format must not be applied to it.
+//   G9. A quarantined page has a second mark if it holds, or lacks, an update whose result failed its proof
+//       or has kept damaged bytes. Then no cache's copy of it can be trusted either.
 #pragma once
 
 #include <array>
@@ -67,7 +69,7 @@ struct Entry {
 struct ImageHeader {
   uint32_t checksum;  // Of the rest of the image.
   uint8_t is_slice;
-  uint8_t is_quarantined;
+  uint8_t is_quarantined;  // 2 if it has also failed a proof.
   uint16_t absent_bytes;
   PageId id;
   Lsn lsn;
@@ -109,6 +111,7 @@ class alignas(8) Page {
   bool is_leaf() const { return kind() == Kind::node && level() == 0; }
   bool is_slice() const { return header_.is_slice != 0; }
   bool is_quarantined() const { return header_.is_quarantined != 0; }
+  bool has_failed_a_proof() const { return header_.has_failed_a_proof != 0; }
   KeySpan fences() const {
     const char* const upper = data() + extent() - header_.upper_size;
     return {{upper - header_.lower_size, header_.lower_size}, {upper, header_.upper_size}};
@@ -193,7 +196,8 @@ class alignas(8) Page {
       Generation generation;
       uint64_t missing_bytes;  // Of a slice: by how much its extent falls short of a page.
     };
-    Kind kind : 3;
+    Kind kind : 2;
+    uint8_t has_failed_a_proof : 1;
     uint8_t is_slice : 1;
     uint8_t is_quarantined : 1;
     uint8_t format_version : 3;

@@ -167,6 +167,7 @@ bool PageEditor::refill(const Page& source, KeySpan fences, size_t count) {
   header_.lsn = source.header_.lsn;
   header_.is_slice = source.header_.is_slice;
   header_.is_quarantined = source.header_.is_quarantined;
+  header_.has_failed_a_proof = source.header_.has_failed_a_proof;
   header_.absent_bytes = source.header_.absent_bytes;
   for (size_t i = 0; i < count; ++i) {
     if (!insert(i, source.entry(i))) return false;

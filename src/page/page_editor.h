@@ -28,6 +28,7 @@ class PageEditor {
 
   void set_lsn(Lsn lsn) { header_.lsn = lsn; }
   void quarantine() { header_.is_quarantined = 1; }
+  void note_failed_proof() { header_.has_failed_a_proof = 1; }  // G9.
 
  private:
   bool refill(const Page& source, KeySpan fences, size_t count);

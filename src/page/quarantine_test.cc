@@ -41,6 +41,18 @@ TEST_F(Quarantine, AnUpdateThatOverwritesAllTheDamageIsTaken) {
   change().update("a", with(row, 9, "???"), committed);
   expect_quarantine();
   EXPECT_EQ(page.find("a"), committed);
+  EXPECT_FALSE(page.has_failed_a_proof());
+}
+
+TEST_F(Quarantine, AnUpdateThatMovesTheDamageLeavesAMarkThatTravelsWithTheImage) {
+  const std::string damaged = with(row, 200, "?");
+  change().update("a", damaged, "longer " + with(damaged, 399, "!"));
+  expect_quarantine();
+  std::string image;
+  page.write_image(image);
+  Page copy{};
+  ASSERT_OK(copy.read_image(image));
+  EXPECT_TRUE(copy.has_failed_a_proof());
 }
 
 TEST_F(Quarantine, DamageThatLooksLikeOneBitButGoesOnBeyondThePatchIsNotForced) {
@@ -59,6 +71,7 @@ TEST_F(Quarantine, APatchThatFitsButLeavesAnotherValueThanThePrimarysIsNoticedBy
   EXPECT_CODE(apply_or_quarantine(record, page), Code::corrupt);
   EXPECT_TRUE(page.is_quarantined());
   EXPECT_EQ(page.find("a"), with(row, 9, "7"));
+  EXPECT_TRUE(page.has_failed_a_proof());
 }
 
 TEST_F(Quarantine, AnUpdateThatCannotBeProvenCostsNoOtherKeyItsChange) {

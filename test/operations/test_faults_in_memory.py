@@ -13,7 +13,7 @@ import pytest
 
 from harness import SPILLWAY, eventually
 from harness.machines import DATABASE, ETCD, Machines, create_cluster
-from harness.marks import known_bug, needs_root
+from harness.marks import needs_root
 
 pytestmark = needs_root
 
@@ -103,11 +103,26 @@ def test_an_update_outlasts_the_only_sound_copy_of_its_leaf(machines, bits):
     assert machines.sql(f"SELECT tag, body = '{NEW}' FROM doc WHERE id = 1") == [("the revision 4 of it", True)]
 
 
-@known_bug("a release from a damaged cache")
 def test_a_release_does_not_keep_damage_beside_an_update_in_silence(machines):
     update_after_a_flip(machines, TWO_BITS, ", body = 'new'", tag="tag")
     release = machines.operate("release-page", "--page", quarantined_page(machines), check=False)
     assert release.returncode == 1 or machines.sql("SELECT tag FROM doc WHERE id = 1") == [("the revision 2 of it",)]
+
+
+@pytest.mark.parametrize("flag", ["--accept-loss", "--discard-rows"])
+def test_a_release_names_the_rows_of_every_damaged_leaf_in_the_cache_and_touches_no_others(machines, flag):
+    update_after_a_flip(machines, TWO_BITS, ", body = 'new'", tag="tag")
+    machines.sql("UPDATE doc SET tag = 'a second victim of it' WHERE id = 700")
+    flip(machines, "a second victim of it", 13, TWO_BITS)
+    machines.sql("UPDATE doc SET body = 'new' WHERE id = 700")
+    page = quarantined_page(machines)
+    refusal = machines.operate("release-page", "--page", page, check=False).stderr
+    ranges = re.findall(r"rows from (?:the first|id = '(\d+)') to before id = '(\d+)'", refusal)
+    named = {id for first, end in ranges for id in range(int(first or 1), int(end))}
+    assert {1, 700} <= named and len(named) < 400, refusal
+    assert "Audit it" in machines.operate("release-page", "--page", page, flag).stdout
+    kept = set(range(1, 1001)) - (named if flag == "--discard-rows" else set())
+    assert {id for (id,) in machines.sql("SELECT id FROM doc")} == kept
 
 
 def test_no_store_serves_a_mix_of_an_update_and_bytes_that_the_primary_did_not_have(machines):

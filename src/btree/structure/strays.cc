@@ -121,6 +121,8 @@ Result<bool> may_be_needed(Workshop& workshop, const page::Page& stray, io::Dead
   return in_charge.status();
 }
 
+}  // namespace
+
 Status read_stored_page(Workshop& workshop, PageId id, page::Page& out, io::Deadline deadline) {
   deadline = std::min(deadline, io::after(patience_with_stores));
   page::PageSource& storage = workshop.pool.storage();
@@ -130,8 +132,6 @@ Status read_stored_page(Workshop& workshop, PageId id, page::Page& out, io::Dead
   if (version == no_lsn) return error(Code::not_found, "page {} is not in use", id);
   return storage.read_as_stored(id, version, out, deadline);
 }
-
-}  // namespace
 
 Status free_page(Workshop& workshop, PageId id, Use use, io::Deadline deadline) {
   PageGroup group = workshop.new_group(deadline);

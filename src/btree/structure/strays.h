@@ -16,7 +16,8 @@
 
 namespace spillway::btree {
 
-// It asks a store that has all durable redo.
+// These two ask a store that has all durable redo. The first fails as not_found for a page that is not in use.
+Status read_stored_page(Workshop& workshop, PageId id, page::Page& out, io::Deadline deadline);
 Result<bool> is_quarantined(Workshop& workshop, PageId id, io::Deadline deadline);
 // The pool's copy if that is sound, and else a store's, even if that is quarantined.
 Status read_best_copy(Workshop& workshop, PageId id, page::Page& out, io::Deadline deadline);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "btree/unproven_leaves.h"
 #include "txn/trees/bulk_writer.h"
 
 namespace spillway::txn {
@@ -39,7 +40,11 @@ Status GapPatches::find_gaps(TreeId tree) {
     ASSIGN_OR_RETURN(
         std::vector<btree::KeyInterval> gaps,
         btree::read_around_gaps(context_.forest().workshop(), entry.root, go_on, context_.deadline()));
-    if (!gaps.empty()) damaged_.push_back({entry.name(), std::move(gaps)});
+    ASSIGN_OR_RETURN(
+        std::vector<btree::KeyInterval> unproven,
+        btree::find_unproven_leaves(context_.forest().workshop(), entry.name(), context_.deadline()));
+    if (!gaps.empty() || !unproven.empty())
+      damaged_.push_back({entry.name(), std::move(gaps), std::move(unproven)});
   }
   return {};
 }
@@ -55,17 +60,33 @@ Status GapPatches::fill() {
 Status GapPatches::fill(Damage& damage, bool were_strays_freed) {
   ASSIGN_OR_RETURN(damage.patch, context_.store().create(context_.deadline()));
   BulkWriter writer(context_.store(), damage.patch, Erasures::keep, context_.interrupt());
-  const auto write = [&writer](std::span<const page::Entry> entries) {
-    for (const page::Entry& entry : entries) writer.add(entry.key, entry.value);
+  const auto write = [&](std::span<const page::Entry> entries) {
+    for (const page::Entry& entry : entries) {
+      if (report_.keeps_doubtful_rows || !is_among(entry.key, damage.unproven))
+        writer.add(entry.key, entry.value);
+    }
     return writer.flush();
   };
   const btree::SalvageRules rules{
       .adopts_strays = were_strays_freed || damage.tree.generation != page::Generation{},
       .keeps_doubtful_entries = report_.keeps_doubtful_rows};
-  ASSIGN_OR_RETURN(const std::vector<btree::KeyInterval> losses,
+  ASSIGN_OR_RETURN(std::vector<btree::KeyInterval> losses,
                    btree::salvage_gaps(context_.forest().workshop(), damage.tree, damage.gaps, rules, write,
                                        context_.deadline()));
-  losses_.insert(losses_.end(), losses.begin(), losses.end());
+  for (const btree::KeyInterval& leaf : damage.unproven) {
+    if (!report_.keeps_doubtful_rows) damage.gaps.push_back(leaf);
+    losses.push_back(leaf);
+  }
+  // Whether a cache has a leaf must not change what is named, or the operator's consent would not cover it.
+  std::ranges::sort(losses, {}, &btree::KeyInterval::lower);
+  const size_t first = losses_.size();
+  for (btree::KeyInterval& loss : losses) {
+    if (losses_.size() == first || (!losses_.back().upper.empty() && losses_.back().upper < loss.lower)) {
+      losses_.push_back(std::move(loss));
+    } else if (!losses_.back().upper.empty() && loss.span().is_below_upper(losses_.back().upper)) {
+      losses_.back().upper = std::move(loss.upper);
+    }
+  }
   return {};
 }
 
