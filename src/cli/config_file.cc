@@ -12,7 +12,8 @@
 namespace spillway::cli {
 namespace {
 
-constexpr std::array<std::string_view, 4> table_names = {"database", "storage", "memory", "backup-server"};
+constexpr std::array<std::string_view, 5> table_names = {"database", "storage", "memory", "gateway",
+                                                         "backup-server"};
 
 std::optional<std::string> find_config_path(const std::vector<std::string>& arguments) {
   constexpr std::string_view joined = "--config=";

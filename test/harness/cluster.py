@@ -20,6 +20,11 @@ SPILLWAY = Path(os.environ.get("SPILLWAY", ROOT / "build" / "spillway"))
 # Flags of `spillway up`. Small enough for several clusters at once on two cores.
 SMALL = dict(memory_nodes=2, local_cache="16MiB", remote_memory="256MiB", log_limit="256MiB", database_workers=3)
 
+# With THROUGH_GATEWAY=1, every cluster has a gateway, and `dsn`, connect() and login() lead there.
+THROUGH_GATEWAY = bool(os.environ.get("THROUGH_GATEWAY"))
+if THROUGH_GATEWAY:
+    SMALL |= dict(gateways=1)
+
 # A cluster hides the death of a node from its clients, so the logs are searched for one.
 BUG = re.compile(r"^.*(Sanitizer|runtime error:|check failed|terminate called)(.*\n){1,80}", re.IGNORECASE | re.MULTILINE)
 
@@ -45,6 +50,8 @@ class Cluster:
     def __init__(self, **flags):
         self._ports = PortBlock()
         self._flags = SMALL | {"port": self._ports.first} | flags
+        if self._flags.get("gateways"):
+            self._flags.setdefault("gateway_workers", 2)
         self.directory = Path(tempfile.mkdtemp(prefix="spillway-test-"))
         self.dsn = None
 
@@ -134,9 +141,9 @@ class Cluster:
             return cursor.fetchall() if cursor.description else None
 
     def login(self):
-        """For clients that cannot read a libpq string: host, port, user, password and dbname of the primary."""
+        """For clients that cannot read a libpq string: host, port, user, password and dbname of the primary, or of the first gateway."""
         settings = psycopg.conninfo.conninfo_to_dict(self.dsn)
-        host, port = self.primary()["client_address"].rsplit(":", 1)
+        host, port = (self.nodes("gateway") or [self.primary()])[0]["client_address"].rsplit(":", 1)
         return {"host": host, "port": int(port)} | {key: settings[key] for key in ("user", "password", "dbname")}
 
 

@@ -141,9 +141,9 @@ std::string format_table(const Survey& survey, bool in_colour) {
   add_row("NODE", "ROLE", "STATE      ", zone_cell("ZONE"), "ADDRESS", "PID", "UPTIME", "HOLDS");
   for (const Finding& node : survey.nodes) {
     const bool tells = node.status.state != NodeState::down && node.record.kind != NodeKind::etcd;
-    const io::Address address = node.record.kind == NodeKind::database ? node.record.address_for_clients()
-                                : node.record.kind == NodeKind::etcd   ? node.record.monitor
-                                                                       : node.record.address;
+    const io::Address address = node.record.clients.port != 0        ? node.record.address_for_clients()
+                                : node.record.kind == NodeKind::etcd ? node.record.monitor
+                                                                     : node.record.address;
     add_row(node.record.name, node.role(),
             paint(fmt::format("{:11}", to_string(node.status.state)), node.status.state, in_colour),
             zone_cell(node.record.zone), address, node.status.pid != 0 ? std::to_string(node.status.pid) : "",
@@ -169,6 +169,7 @@ Status print_status_as_json(Target& target) {
   if (const Manifest* manifest = target.local()) {
     ASSIGN_OR_RETURN(json["dsn"], manifest->connection_string());
     ASSIGN_OR_RETURN(json["read_dsn"], manifest->read_connection_string());
+    ASSIGN_OR_RETURN(json["gateway_dsn"], manifest->gateway_connection_string());
     for (Json& node : json["nodes"]) {
       if (node["role"] == "storage" || node["role"] == "etcd") {
         node["data_dir"] = manifest->path(node["name"].get<std::string>());
@@ -176,12 +177,16 @@ Status print_status_as_json(Target& target) {
     }
   } else {
     std::vector<cluster::NodeRecord> databases;
+    std::vector<cluster::NodeRecord> gateways;
     for (const Finding& node : survey.nodes) {
       if (node.record.kind == NodeKind::database) databases.push_back(node.record);
+      if (node.record.kind == NodeKind::gateway) gateways.push_back(node.record);
     }
     json["dsn"] = cluster::connection_string(databases);
     json["read_dsn"] = cluster::read_connection_string(databases);
+    json["gateway_dsn"] = cluster::gateway_connection_string(gateways);
   }
+  if (json["gateway_dsn"] == "") json["gateway_dsn"] = nullptr;
   fmt::print("{}\n", cluster::to_text(json, 2));
   return {};
 }

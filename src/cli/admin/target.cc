@@ -86,6 +86,10 @@ Status Target::run_on(io::Environment& environment, const Access& access,
 
 Result<cluster::Survey> Target::survey(io::Duration patience) {
   ASSIGN_OR_RETURN(std::vector<NodeRecord> all, nodes(patience));
+  if (!manifest_) {
+    if (const Result<std::vector<NodeRecord>> gateways = registry_.read_gateways(); gateways.ok())
+      all.insert(all.end(), gateways->begin(), gateways->end());
+  }
   // The roster lacks etcd's members. They are listed only if they do not answer, as the only one just has.
   const bool adds_etcd = !manifest_ && etcd_endpoints_.size() > 1;
   for (size_t index = 0; adds_etcd && index < etcd_endpoints_.size(); ++index)

@@ -66,6 +66,12 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
       ->capture_default_str();
   add_count(command, "--standbys", settings.standbys, 0, 8, "How many database nodes beside the primary")
       ->capture_default_str();
+  CLI::Option* gateways = add_count(command, "--gateways", settings.gateways, 0, 16,
+                                    "How many gateways. The connection string then names those")
+                              ->capture_default_str();
+  add_count(command, "--gateway-workers", settings.gateway_workers, 1, 256,
+            "Threads of a gateway; by default all together have a sixth of the cores")
+      ->needs(gateways);
   add_size(command, "--local-cache", settings.local_cache_bytes, "The primary's cache, whatever the scale");
   add_size(command, "--remote-memory", settings.remote_memory_bytes,
            "Of all memory nodes together, whatever the scale");

@@ -10,6 +10,7 @@
 #include "cli/node/unfinished_restore.h"
 #include "cli/node/wrong_setting.h"
 #include "cluster/node/database_role.h"
+#include "cluster/node/gateway_role.h"
 #include "cluster/node/simple_roles.h"
 #include "io/real/environment.h"
 #include "io/real/machine_limits.h"
@@ -22,6 +23,17 @@ using cluster::NodeSettings;
 
 constexpr const char* node_group = "One node, as on separate machines";
 constexpr size_t longest_zone = 32;
+
+void add_client_certificate(CLI::App& command, std::string& certificate_file, std::string& key_file) {
+  CLI::Option* certificate = command
+                                 .add_option("--client-tls-certificate", certificate_file,
+                                             "Replaces the generated one, so that clients can verify it")
+                                 ->type_name("FILE");
+  CLI::Option* key =
+      command.add_option("--client-tls-key", key_file, "That certificate's key")->type_name("FILE");
+  certificate->needs(key);
+  key->needs(certificate);
+}
 
 void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, size_t workers) {
   process.self = {.kind = kind};
@@ -270,23 +282,73 @@ void add_database(Commands& commands, StartDatabase start_database) {
       "For one start: trust all stored users and orders, once you remove remove-to-adopt-users in --dir");
   add_count(command, "--max-connections", settings.clients.max_connections, 1, 1 << 20, "Of clients")
       ->capture_default_str();
-  CLI::Option* certificate = command
-                                 .add_option("--client-tls-certificate", settings.clients.certificate_file,
-                                             "Replaces the generated one, so that clients can verify it")
-                                 ->type_name("FILE");
-  CLI::Option* key =
-      command.add_option("--client-tls-key", settings.clients.key_file, "That certificate's key")
-          ->type_name("FILE");
-  certificate->needs(key);
-  key->needs(certificate);
+  add_client_certificate(command, settings.clients.certificate_file, settings.clients.key_file);
   command.add_flag("--allow-clients-without-tls", settings.clients.allows_plain_text, "Even beyond loopback");
   command.get_option("--etcd")->required();
+}
+
+struct GatewayFlags {
+  NodeProcess process;
+  cluster::GatewaySettings settings;
+};
+
+Status run_gateway(GatewayFlags& flags) {
+  const gateway::Options& options = flags.settings.options;
+  if (flags.process.access.etcd.empty() && flags.settings.databases.empty())
+    or_wrong_setting(error(Code::invalid_argument, "expected --etcd or --databases, to find the primary"));
+  or_wrong_setting(io::TlsContext::load({options.certificate_file, options.key_file}));
+  flags.process.drain_time = options.drain_timeout;
+  return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
+    return cluster::start_gateway_role(environment, node, flags.settings);
+  });
+}
+
+void add_seconds(CLI::App& command, const std::string& flag, io::Duration& time, const std::string& help) {
+  constexpr int a_day = 86'400;
+  command
+      .add_option_function<int>(
+          flag, [&time](int seconds) { time = std::chrono::seconds(seconds); }, help)
+      ->transform(as_decimal())
+      ->check(CLI::Range(1, a_day).description(""))
+      ->default_str(fmt::format("{:.0f}", io::to_seconds(time)))
+      ->type_name("SECONDS");
+}
+
+void add_gateway(Commands& commands) {
+  constexpr size_t usual_workers = 4;
+  const auto flags = std::make_shared<GatewayFlags>();
+  CLI::App& command = commands.add({node_group,
+                                    "gateway",
+                                    "Run a gateway, which holds clients' connections through a failover",
+                                    {"spillway gateway --config /etc/spillway/spillway.toml --listen "
+                                     "10.0.3.1:7400 --clients 127.0.0.1:5432 --socket-dir /run/spillway"}},
+                                   [flags] { return run_gateway(*flags); });
+  gateway::Options& options = flags->settings.options;
+  add_process_flags(command, flags->process, NodeKind::gateway,
+                    std::min(usual_workers, io::MachineLimits::read().cores));
+  add_address(command, "--clients", flags->process.self.clients, "Where PostgreSQL clients connect")
+      ->required();
+  command.add_option("--socket-dir", options.socket_directory, "Also take them on a Unix socket there")
+      ->type_name("DIR");
+  add_addresses(
+      command, "--databases", flags->settings.databases,
+      "The --listen addresses of the database nodes. Lets it find them even if etcd is down when it starts");
+  add_count(command, "--max-connections", options.max_connections, 1, 1 << 20, "Of clients")
+      ->capture_default_str();
+  add_count(
+      command, "--links-per-worker", options.links_per_worker, 1, 64,
+      "To the primary; by default enough to reach all its workers. Fewer are cheaper if gateways are many");
+  add_seconds(command, "--hold-timeout", options.hold_timeout,
+              "How long a client waits for a primary before it is closed");
+  add_seconds(command, "--drain-timeout", options.drain_timeout, "How long clients may stay after SIGTERM");
+  add_client_certificate(command, options.certificate_file, options.key_file);
 }
 
 }  // namespace
 
 void add_node_commands(Commands& commands, StartDatabase start_database) {
   add_database(commands, start_database);
+  add_gateway(commands);
   add_memory(commands);
   add_storage(commands);
 }

@@ -95,6 +95,12 @@ CommandLine storage_command(const Manifest& manifest, const NodeRecord& node) {
   return command;
 }
 
+void add_client_certificate(const Manifest& manifest, CommandLine& command) {
+  if (const io::TlsFiles tls = manifest.access().tls; manifest.settings().tls) {
+    command.add("client-tls-certificate", tls.certificate).add("client-tls-key", tls.key);
+  }
+}
+
 CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
   CommandLine command = node_command(manifest, node);
   command.add("dir", manifest.path(node.name))
@@ -108,9 +114,17 @@ CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
   if (const io::Cores cores = standby_cores(manifest); !cores.empty()) {
     command.add("standby-cores", fmt::to_string(fmt::join(cores, ",")));
   }
-  if (const io::TlsFiles tls = manifest.access().tls; manifest.settings().tls) {
-    command.add("client-tls-certificate", tls.certificate).add("client-tls-key", tls.key);
-  }
+  add_client_certificate(manifest, command);
+  return command;
+}
+
+CommandLine gateway_command(const Manifest& manifest, const NodeRecord& node) {
+  std::vector<io::Address> databases;
+  for (const NodeRecord& database : manifest.nodes(NodeKind::database)) databases.push_back(database.address);
+  CommandLine command = node_command(manifest, node);
+  command.add("clients", node.clients).add("databases", fmt::to_string(fmt::join(databases, ",")));
+  command.add("workers", gateway_workers(manifest.settings()));
+  add_client_certificate(manifest, command);
   return command;
 }
 
@@ -119,6 +133,7 @@ CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
 std::vector<std::string> command_line_for(const Manifest& manifest, const NodeRecord& node) {
   if (node.kind == NodeKind::etcd) return etcd_command(manifest, node).words();
   if (node.kind == NodeKind::storage) return storage_command(manifest, node).words();
+  if (node.kind == NodeKind::gateway) return gateway_command(manifest, node).words();
   if (node.kind == NodeKind::database) return database_command(manifest, node).words();
   return memory_command(manifest, node).words();
 }

@@ -51,7 +51,13 @@ size_t database_workers(const LocalSettings& settings) {
   return std::max<size_t>(2, io::MachineLimits::read().cores * 7 / 16);
 }
 
+size_t gateway_workers(const LocalSettings& settings) {
+  if (settings.gateway_workers != 0) return settings.gateway_workers;
+  return std::max<size_t>(1, io::MachineLimits::read().cores / 6 / std::max<size_t>(settings.gateways, 1));
+}
+
 io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
+  if (node.kind == cluster::NodeKind::gateway) return {};  // It belongs with the clients.
   CorePlan plan = plan_cores(manifest.settings());
   if (node.kind == cluster::NodeKind::database) return std::move(plan.database);
   if (node.kind != cluster::NodeKind::memory || plan.memory.empty()) return std::move(plan.others);

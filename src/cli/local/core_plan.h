@@ -10,6 +10,7 @@
 namespace spillway::cli {
 
 size_t database_workers(const LocalSettings& settings);
+size_t gateway_workers(const LocalSettings& settings);
 
 // None on a small machine, or if the user has chosen the number of workers: the cores are then
 // likely to be shared with more than this cluster.

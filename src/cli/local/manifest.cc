@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, scale, port, memo
                                                 standbys, local_cache_bytes, remote_memory_bytes,
                                                 log_limit_bytes, slow_storage, tls, encrypts_on_loopback,
                                                 database_workers, etcd, archive, slow_storage_rate, zones,
-                                                zone_round_trip, keeps_memory)
+                                                gateways, gateway_workers, zone_round_trip, keeps_memory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest::Contents, format, cluster, settings, nodes, names_given,
                                    ports_given)
 
@@ -95,6 +95,10 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
     for (size_t i = 0; i < settings.memory_nodes; ++i) RETURN_IF_ERROR(manifest.add_node(node).status());
   }
   RETURN_IF_ERROR(manifest.give_read_ports());
+  for (size_t i = 0; i < settings.gateways; ++i) {
+    RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::gateway}).status());
+    ASSIGN_OR_RETURN(manifest.contents_.nodes.back().clients, manifest.next_address(loopback));
+  }
   return manifest;
 }
 
@@ -172,6 +176,12 @@ Result<std::string> Manifest::read_connection_string() const {
   return with_credentials(cluster::read_connection_string(nodes(NodeKind::database)));
 }
 
+Result<std::string> Manifest::gateway_connection_string() const {
+  const std::string text = cluster::gateway_connection_string(nodes(NodeKind::gateway));
+  if (text.empty()) return text;
+  return with_credentials(text);
+}
+
 // They come after all others, so a cluster that was made without them gets them in the same way.
 Status Manifest::give_read_ports() {
   for (NodeRecord& node : contents_.nodes) {
@@ -229,11 +239,12 @@ std::vector<std::string> Manifest::zones_for(NodeKind kind) const {
   return names;
 }
 
-// If each node took two, and a database node two more for clients and readers.
+// If each node took two, a database node two more for clients and readers, and a gateway one more.
 bool Manifest::is_short_of_ports() const {
   const size_t databases = settings().standbys + 1;
   const size_t memory_nodes = settings().memory_nodes * zones_for(NodeKind::memory).size();
-  return 2 * (2 * databases + etcd_members(settings()) + settings().storage_nodes + memory_nodes) > max_ports;
+  const size_t others = etcd_members(settings()) + settings().storage_nodes + memory_nodes;
+  return 4 * databases + 3 * settings().gateways + 2 * others > max_ports;
 }
 
 std::string Manifest::emptiest_zone(NodeKind kind) const {

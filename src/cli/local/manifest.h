@@ -21,6 +21,9 @@ struct LocalSettings {
   size_t memory_nodes = 16;
   size_t storage_nodes = 3;
   size_t standbys = 1;
+  // They gain connections that outlive the primary. There are none by default because on one machine they take
+  // CPU time from the other nodes. Ask for them to try a failover that no client notices (journal/gateway.md).
+  size_t gateways = 0;
   uint64_t local_cache_bytes = 0;    // Zero: as the scale says.
   uint64_t remote_memory_bytes = 0;  // Likewise.
   uint64_t log_limit_bytes = 4 * GiB;
@@ -39,6 +42,7 @@ struct LocalSettings {
   bool encrypts_on_loopback = false;
   bool keeps_memory = false;      // See NodeProcess::keeps_memory.
   size_t database_workers = 0;    // Zero: as suits the machine.
+  size_t gateway_workers = 0;     // Likewise.
   std::vector<io::Address> etcd;  // None: it starts its own.
 
   bool operator==(const LocalSettings&) const = default;
@@ -71,6 +75,7 @@ class Manifest {
   Access access() const;  // With the master secret.
   Result<std::string> connection_string() const;
   Result<std::string> read_connection_string() const;
+  Result<std::string> gateway_connection_string() const;  // Empty if it has none.
 
   // The loopback addresses on which its nodes may listen: one for each zone, which is how a node tells that
   // another is far away, and a last one for all zones that are named later.

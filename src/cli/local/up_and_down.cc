@@ -25,8 +25,9 @@ std::vector<NodeRecord> all_but_databases(const Manifest& manifest) {
   return nodes;
 }
 
-// The databases go first, so that they can give the log back.
+// The databases go before their storage, so that they can give the log back.
 Status stop_cluster(const Manifest& manifest) {
+  RETURN_IF_ERROR(stop_nodes(manifest, manifest.nodes(NodeKind::gateway)));
   RETURN_IF_ERROR(stop_nodes(manifest, manifest.nodes(NodeKind::database)));
   std::vector<NodeRecord> others = all_but_databases(manifest);
   std::erase_if(others, [](const NodeRecord& node) { return node.kind == NodeKind::etcd; });
@@ -86,7 +87,9 @@ Status start(io::Environment& environment, const Manifest& manifest, bool is_new
 }
 
 Status introduce(const Manifest& manifest) {
-  ASSIGN_OR_RETURN(const std::string connection_string, manifest.connection_string());
+  ASSIGN_OR_RETURN(const std::string connection_string, manifest.nodes(NodeKind::gateway).empty()
+                                                            ? manifest.connection_string()
+                                                            : manifest.gateway_connection_string());
   uint64_t remote_bytes = 0;
   for (const NodeRecord& node : manifest.nodes()) remote_bytes += node.capacity_bytes;
   fmt::print("Spillway is up in {}: {} of local cache, {} on {} memory nodes, {} storage nodes.\n",

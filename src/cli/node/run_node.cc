@@ -84,20 +84,29 @@ class RunningNode {
   Status start(const NodeProcess& process, const cluster::NodeSettings& settings,
                const StartRole& start_role) {
     return start_on(environment_, environment_.worker_count() - 1, [&]() -> Status {
+      io::Network& network = environment_.network();
+      is_gateway_ = settings.self.kind == cluster::NodeKind::gateway;
       for (const io::Address& address :
            {settings.self.address, settings.self.monitor, settings.self.clients, settings.self.readers}) {
-        if (address.port != 0) RETURN_IF_ERROR(wait_until_free(environment_.network(), address));
+        if (address.port != 0 && !is_gateway_) RETURN_IF_ERROR(wait_until_free(network, address));
       }
       if (!process.directory.empty()) RETURN_IF_ERROR(lock_directory(process.directory));
       ASSIGN_OR_RETURN(role_, start_role(environment_, settings));
-      ASSIGN_OR_RETURN(auto listener, environment_.network().listen(settings.self.monitor));
+      ASSIGN_OR_RETURN(auto listener, is_gateway_ ? network.listen_shared(settings.self.monitor)
+                                                  : network.listen(settings.self.monitor));
       presence_.emplace(environment_, settings, *role_, std::move(listener));
       return {};
     });
   }
 
   void retire() {
-    on_its_worker([this] { role_->retire(); });
+    on_its_worker([this] {
+      if (is_gateway_) {  // Its successor may be answering at the same ports.
+        presence_->withdraw();
+        presence_.reset();
+      }
+      role_->retire();
+    });
   }
   void set_flusher_paused(bool paused) {
     on_its_worker([&] { role_->set_flusher_paused(paused); });
@@ -118,6 +127,7 @@ class RunningNode {
   }
 
   io::Environment& environment_;
+  bool is_gateway_ = false;
   std::optional<io::DirectoryLock> lock_;
   std::unique_ptr<cluster::Role> role_;
   std::optional<cluster::Presence> presence_;
@@ -170,6 +180,11 @@ void reload_certificates() {
   if (!status.ok()) spdlog::error("{}. The old one stays in use", status.message());
 }
 
+unsigned time_to_retire_s(const NodeProcess& process) {
+  if (process.self.kind == cluster::NodeKind::memory) return hand_over_time_limit_s;
+  return stop_time_limit_s + static_cast<unsigned>(io::to_seconds(process.drain_time));
+}
+
 void obey_signals(const sigset_t& signals, RunningNode& node, const NodeProcess& process) {
   int signal = 0;
   while (sigwait(&signals, &signal) == 0 && signal != SIGTERM && signal != SIGINT && signal != SIGQUIT) {
@@ -181,8 +196,7 @@ void obey_signals(const sigset_t& signals, RunningNode& node, const NodeProcess&
   }
   spdlog::info("stopping");
   const bool hands_over = signal == SIGQUIT || (signal == SIGTERM && !process.keeps_memory);
-  alarm(hands_over && process.self.kind == cluster::NodeKind::memory ? hand_over_time_limit_s
-                                                                     : stop_time_limit_s);
+  alarm(hands_over ? time_to_retire_s(process) : stop_time_limit_s);
   // First, so that the memory goes however the process ends.
   if (signal == SIGQUIT) free_kept_memory(process.access.cluster, process.self.name).ignore();
   if (hands_over) node.retire();

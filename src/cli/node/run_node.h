@@ -1,5 +1,5 @@
 // The life of a node's process, from its settings to its signal.
-//   SIGTERM stops it cleanly; a primary first hands over to a standby. SIGINT skips the handover.
+//   SIGTERM stops it cleanly; a primary first hands over to a standby, and a gateway drains. SIGINT skips both.
 //   A memory node that keeps its pages does not hand them over at SIGTERM. At SIGQUIT it does, and frees them.
 //   For drills, SIGUSR1 pauses a storage node's flusher and SIGUSR2 lets it go on.
 #pragma once
@@ -30,7 +30,8 @@ struct NodeProcess {
   // replay took the core of one of the primary's workers. So turn it on only if they share a machine
   // (journal/cores.md).
   io::Cores standby_cores;
-  std::string directory;  // If there is one, no other process may use it meanwhile.
+  io::Duration drain_time{};  // Of a gateway.
+  std::string directory;      // If there is one, no other process may use it meanwhile.
   // Of a memory node. It gains a restart without a refill. It is off because the memory then stays taken after
   // a kill, until somebody frees it. Turn it on where that is seen to, as the systemd unit and `spillway down`
   // do (journal/kept-pages.md).

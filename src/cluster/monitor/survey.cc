@@ -286,10 +286,12 @@ std::vector<std::string> Survey::outstanding_work() const {
   for (const std::string& node : unlisted_absentees(*this, status)) {
     work.push_back(node + " is not listed, although the primary counts on it");
   }
-  if (is_listed_by_etcd && nodes.size() < status.roster_size) {
+  const auto listed = static_cast<size_t>(std::ranges::count_if(
+      nodes, [](const Finding& node) { return node.record.kind != NodeKind::gateway; }));
+  if (is_listed_by_etcd && listed < status.roster_size) {
     work.push_back(
         fmt::format("etcd lists only {} of the {} nodes that the primary knows, so the others were not asked",
-                    nodes.size(), status.roster_size));
+                    listed, status.roster_size));
   }
   size_t moving = 0;
   for (const StoreLink& store : status.store_links) moving += store.incoming_shards;
@@ -344,7 +346,8 @@ std::vector<Finding> ask_over_channels(io::Environment& environment, ClusterId c
 Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& nodes, io::Deadline deadline,
                    std::optional<ClusterId> cluster) {
   std::vector<Finding> answers;
-  for (const NodeKind kind : {NodeKind::database, NodeKind::storage, NodeKind::memory, NodeKind::etcd}) {
+  for (const NodeKind kind :
+       {NodeKind::database, NodeKind::gateway, NodeKind::storage, NodeKind::memory, NodeKind::etcd}) {
     for (const NodeRecord& node : nodes) {
       if (node.kind == kind) answers.push_back({.record = node});
     }
@@ -357,6 +360,7 @@ Survey take_survey(io::Environment& environment, const std::vector<NodeRecord>& 
 
 io::Service status_service_of(NodeKind kind) {
   if (kind == NodeKind::database) return io::Service::status_of_database;
+  if (kind == NodeKind::gateway) return io::Service::status_of_gateway;
   return kind == NodeKind::storage ? io::Service::status_of_storage : io::Service::status_of_memory;
 }
 
@@ -378,8 +382,9 @@ Json describe(const Survey& survey) {
                      {"resident_bytes", node.status.resident_bytes},
                      {"held_bytes", node.status.held_bytes},
                      {"capacity_bytes", node.record.capacity_bytes}});
-    if (node.record.kind == NodeKind::database) {
+    if (node.record.kind == NodeKind::database || node.record.kind == NodeKind::gateway)
       nodes.back()["client_address"] = node.record.address_for_clients();
+    if (node.record.kind == NodeKind::database) {
       if (node.record.readers.port != 0)
         nodes.back()["read_address"] = node.record.reachable(node.record.readers);
       if (!node.is_primary) nodes.back()["warm"] = node.status.is_warm;

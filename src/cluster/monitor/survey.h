@@ -27,7 +27,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ClusterHealth, {{ClusterHealth::not_serving, "not-s
                                              {ClusterHealth::healthy, "healthy"}})
 
 struct Survey {
-  std::vector<Finding> nodes;      // Databases, storage nodes, memory nodes, etcd. None that was removed.
+  std::vector<Finding> nodes;      // Databases, gateways, storage, memory, etcd. None that was removed.
   bool is_listed_by_etcd = false;  // Then it should have all nodes that the primary knows.
 
   // Null if nobody leads.

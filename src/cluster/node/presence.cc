@@ -55,6 +55,11 @@ Presence::Presence(io::Environment& environment, const NodeSettings& settings, c
   if (!settings.etcd.empty()) tasks_.spawn([this] { stay_registered(); });
 }
 
+void Presence::withdraw() {
+  tasks_.cancel_and_join();
+  if (registered_) registry_.withdraw(self_).ignore();  // Otherwise it lapses.
+}
+
 void Presence::offer_status() {
   const auto tell = [handle = std::weak_ptr(handle_)](io::Channel& channel) {
     const auto presence = handle.lock();
@@ -119,13 +124,18 @@ void Presence::warn_if_removed() {
 
 // A survey has a task for each node, and anybody may ask for one. So one runs at a time, and it answers all
 // who had asked before it began.
-HttpResponse Presence::survey(const std::vector<NodeRecord>& nodes) {
+HttpResponse Presence::survey(std::vector<NodeRecord> nodes) {
   const uint64_t begun_before = surveys_begun_;
   const std::lock_guard turn(surveying_);
   if (surveys_begun_ == begun_before) {
     io::sleep_until(next_survey_at_).ignore();
     next_survey_at_ = io::after(time_between_surveys);
     ++surveys_begun_;
+    if (registered_) {
+      if (Result<std::vector<NodeRecord>> listed = registry_.read_gateways(); listed.ok())
+        gateways_ = *std::move(listed);
+    }
+    nodes.insert(nodes.end(), gateways_.begin(), gateways_.end());
     Survey found = take_survey(environment_, nodes, io::after(survey_time_limit), cluster_);
     for (Finding& node : found.nodes) node.status = for_strangers(std::move(node.status));
     last_survey_ = json_response(describe(found));

@@ -21,13 +21,16 @@ class Presence {
   Presence(io::Environment& environment, const NodeSettings& settings, const Role& role,
            std::unique_ptr<io::Listener> listener);
 
+  // For a gateway that leaves for good. A successor of the same name puts its own record back.
+  void withdraw();
+
  private:
   void offer_status();
   void stay_registered();
   Status announce();
   void warn_if_removed();
   HttpResponse answer(std::string_view path);
-  HttpResponse survey(const std::vector<NodeRecord>& nodes);
+  HttpResponse survey(std::vector<NodeRecord> nodes);
   NodeStatus status() const;
   std::string metrics() const;
 
@@ -46,6 +49,7 @@ class Presence {
   uint64_t surveys_begun_ = 0;
   io::Instant next_survey_at_;
   HttpResponse last_survey_;
+  std::vector<NodeRecord> gateways_;  // As etcd last listed them.
   HttpServer server_;
   // The role's server lives longer than this, and so holds it weakly.
   const std::shared_ptr<const Presence*> handle_ = std::make_shared<const Presence*>(this);

@@ -1,4 +1,4 @@
-// What one process does in a cluster: it is a storage node, a memory node or a database node.
+// What one process does in a cluster: it is a storage node, a memory node, a database node or a gateway.
 // A role is made, called and destroyed by tasks of one worker, so it needs no locks of its own.
 #pragma once
 

@@ -70,6 +70,14 @@ Status Etcd::put(const std::string& key, const std::string& value) {
   return call("kv/put", {{"key", encode(key)}, {"value", encode(value)}}).status();
 }
 
+Status Etcd::put_for(std::chrono::seconds lifetime, const std::string& key, const std::string& value) {
+  ASSIGN_OR_RETURN(const std::string answer, call("lease/grant", {{"TTL", lifetime.count()}}));
+  ASSIGN_OR_RETURN(const std::string lease, read_json(answer, "answer from etcd", [](const Json& json) {
+                     return json.at("ID").get<std::string>();
+                   }));
+  return call("kv/put", {{"key", encode(key)}, {"value", encode(value)}, {"lease", lease}}).status();
+}
+
 Result<bool> Etcd::put_if_unchanged(const std::string& key, const std::string& value, Revision expected) {
   const Json condition = {{"key", encode(key)},
                           {"target", "MOD"},

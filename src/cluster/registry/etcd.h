@@ -3,6 +3,7 @@
 // each has been tried once, since a command may make no second call.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ class Etcd {
   Result<std::optional<Entry>> get(const std::string& key);
   Result<std::vector<Entry>> list(const std::string& prefix);
   Status put(const std::string& key, const std::string& value);
+  // Etcd removes it after that time, unless it is put again.
+  Status put_for(std::chrono::seconds lifetime, const std::string& key, const std::string& value);
   // False if the key has changed since `expected`.
   Result<bool> put_if_unchanged(const std::string& key, const std::string& value, Revision expected);
   // It then answers reads, and refuses all writes.

@@ -40,6 +40,10 @@ std::string connection_string(const std::vector<NodeRecord>& databases) {
   return connection_string_for({}, databases, "read-write");
 }
 
+std::string gateway_connection_string(const std::vector<NodeRecord>& gateways) {
+  return gateways.empty() ? "" : connection_string_for({}, gateways, "any");
+}
+
 // The primary's read port and the standbys' main ports turn clients away.
 std::string read_connection_string(const std::vector<NodeRecord>& databases) {
   std::vector<io::Address> read_ports;

@@ -10,17 +10,18 @@
 
 namespace spillway::cluster {
 
-enum class NodeKind : uint8_t { unknown, etcd, storage, memory, database };
+enum class NodeKind : uint8_t { unknown, etcd, storage, memory, database, gateway };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeKind, {{NodeKind::unknown, "unknown"},
                                         {NodeKind::etcd, "etcd"},
                                         {NodeKind::storage, "storage"},
                                         {NodeKind::memory, "memory"},
-                                        {NodeKind::database, "database"}})
+                                        {NodeKind::database, "database"},
+                                        {NodeKind::gateway, "gateway"}})
 
 inline std::string to_string(NodeKind kind) { return Json(kind); }
 
-// Of a storage, memory or database node.
+// Of any node but a member of etcd.
 io::Principal principal_of(NodeKind kind);
 
 struct NodeRecord {
@@ -28,7 +29,7 @@ struct NodeRecord {
   NodeKind kind = NodeKind::unknown;
   io::Address address;          // For other nodes.
   io::Address monitor;          // For HTTP.
-  io::Address clients;          // Of a database node.
+  io::Address clients;          // Of a database node or a gateway.
   uint64_t capacity_bytes = 0;  // Of a memory node.
   bool keeps_log = true;        // Of a storage node,
   std::string zone;             // as is this.
@@ -56,6 +57,8 @@ uint64_t announcement_time();
 std::string connection_string(const std::vector<NodeRecord>& databases);
 // It reaches a standby that serves reads, or else the primary.
 std::string read_connection_string(const std::vector<NodeRecord>& databases);
+// Empty if there are none.
+std::string gateway_connection_string(const std::vector<NodeRecord>& gateways);
 
 // What the operator's orders have made of a node.
 enum class Intent : uint8_t { serve, remove };

@@ -14,6 +14,8 @@ constexpr size_t max_record_bytes = 2 * KiB;
 // With its signature. Anybody may have written a value, so a longer one is not even parsed.
 constexpr size_t max_value_bytes = 2 * max_record_bytes;
 constexpr size_t max_membership_bytes = 256 * KiB;  // With ten thousand retired ids.
+// For so long `status` shows a gateway that has died.
+constexpr std::chrono::seconds lifetime_of_a_gateways_record = std::chrono::minutes(5);
 constexpr std::string_view nodes_folder = "nodes/";
 constexpr const char* removal_notice = "removed";
 constexpr const char* withdrawn = "withdrawn";
@@ -26,12 +28,21 @@ Registry::Registry(io::Environment& environment, std::vector<io::Address> endpoi
     : etcd_(environment, std::move(endpoints)),
       signed_values_(environment.credentials().keyring),
       roster_prefix_(fmt::format("/spillway/{:016x}/roster/", raw(cluster))),
+      gateways_prefix_(fmt::format("/spillway/{:016x}/gateways/", raw(cluster))),
       leader_key_(fmt::format("/spillway/{:016x}/leader", raw(cluster))),
       notices_prefix_(fmt::format("/spillway/{:016x}/removed/", raw(cluster))),
       membership_key_(fmt::format("/spillway/{:016x}/membership", raw(cluster))) {}
 
 std::string Registry::key_of(const NodeRecord& node) const {
+  if (node.kind == NodeKind::gateway) return gateways_prefix_ + node.name;
   return fmt::format("{}{}{}", roster_prefix_, nodes_folder, node.name);
+}
+
+Status Registry::put_record(const NodeRecord& node, const std::string& value) {
+  if (node.kind != NodeKind::gateway) return etcd_.put(key_of(node), value);
+  RETURN_IF_ERROR(etcd_.put_for(lifetime_of_a_gateways_record, key_of(node), value));
+  next_renewal_ = io::after(lifetime_of_a_gateways_record / 3);
+  return {};
 }
 
 Status Registry::announce(NodeRecord node) {
@@ -39,9 +50,10 @@ Status Registry::announce(NodeRecord node) {
   node.announced_at = announced_at_;
   if (is_too_large(node)) return error(Code::too_large, "this node's name or zone is too long for etcd");
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(key));
-  if (entry && entry->value == signed_values_.sign(key, node)) return {};
+  const bool is_due = node.kind == NodeKind::gateway && io::now() >= next_renewal_;
+  if (entry && !is_due && entry->value == signed_values_.sign(key, node)) return {};
   node.announced_at = announced_at_ = announcement_time();
-  return etcd_.put(key, signed_values_.sign(key, node));
+  return put_record(node, signed_values_.sign(key, node));
 }
 
 Status Registry::remember(const NodeRecord& node) {
@@ -52,7 +64,7 @@ Status Registry::remember(const NodeRecord& node) {
       .status();
 }
 
-Status Registry::withdraw(const NodeRecord& node) { return etcd_.put(key_of(node), withdrawn); }
+Status Registry::withdraw(const NodeRecord& node) { return put_record(node, withdrawn); }
 
 Status Registry::withdraw_if_void(const std::string& name) {
   const std::string key = key_of({.name = name});
@@ -98,6 +110,16 @@ Result<Roster> Registry::read_roster() {
     if (const std::optional<NodeRecord> node = record_in(entry)) roster.records.emplace(node->name, *node);
   }
   return roster;
+}
+
+Result<std::vector<NodeRecord>> Registry::read_gateways() {
+  ASSIGN_OR_RETURN(const std::vector<Etcd::Entry> entries, etcd_.list(gateways_prefix_));
+  std::vector<NodeRecord> gateways;
+  for (const Etcd::Entry& entry : entries) {
+    RETURN_IF_ERROR(io::preemption_point(steps_of_a_signature));
+    if (std::optional<NodeRecord> node = record_in(entry)) gateways.push_back(*std::move(node));
+  }
+  return gateways;
 }
 
 Result<Claim> Registry::read_claim() {

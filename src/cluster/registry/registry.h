@@ -1,5 +1,6 @@
 // One cluster's keys in etcd: who is there, and who should lead. Under /spillway/<cluster id>/:
 //   roster/nodes/<name>     a NodeRecord, which that node keeps putting back
+//   gateways/<name>         the same for a gateway. Those come and go, so it lapses unless it is renewed
 //   removed/<name>          a notice to a node that was removed, which only logs a warning
 //   leader                  a Claim
 //   membership              the log's MembershipRecord, which only a primary writes
@@ -44,6 +45,8 @@ class Registry {
   Result<std::optional<NodeRecord>> read_record(const std::string& name);
   // It has no intents: those come from the orders alone (R12).
   Result<Roster> read_roster();
+  // They are not in the roster, and no node depends on this list.
+  Result<std::vector<NodeRecord>> read_gateways();
 
   Result<bool> is_full() { return etcd_.is_full(); }
 
@@ -60,15 +63,18 @@ class Registry {
 
  private:
   std::string key_of(const NodeRecord& node) const;
+  Status put_record(const NodeRecord& node, const std::string& value);
   std::optional<NodeRecord> record_in(const Etcd::Entry& entry);
 
   Etcd etcd_;
   SignedValues signed_values_;
   const std::string roster_prefix_;
+  const std::string gateways_prefix_;
   const std::string leader_key_;
   const std::string notices_prefix_;
   const std::string membership_key_;
   uint64_t announced_at_ = 0;
+  io::Instant next_renewal_;
 };
 
 }  // namespace spillway::cluster

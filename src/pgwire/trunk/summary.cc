@@ -1,0 +1,90 @@
+// A byte below 128 stands for that entry of `common_messages`. One from 128 on is followed by so many bytes, less 127.
+#include "pgwire/trunk/summary.h"
+
+#include <algorithm>
+#include <array>
+
+namespace spillway::pgwire::trunk {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr uint8_t first_code_of_a_run = 128;
+constexpr size_t longest_run = 128;
+constexpr size_t message_header_bytes = 5;
+
+constexpr std::array common_messages = {
+    "2\0\0\0\4"sv,
+    "n\0\0\0\4"sv,
+    "1\0\0\0\4"sv,
+    "C\0\0\0\15UPDATE 1\0"sv,
+    "C\0\0\0\17INSERT 0 1\0"sv,
+    "C\0\0\0\12BEGIN\0"sv,
+    "C\0\0\0\13COMMIT\0"sv,
+    "Z\0\0\0\5I"sv,
+    "Z\0\0\0\5T"sv,
+    "Z\0\0\0\5E"sv,
+    "C\0\0\0\15SELECT 1\0"sv,
+    "C\0\0\0\15DELETE 1\0"sv,
+    "3\0\0\0\4"sv,
+    "C\0\0\0\15UPDATE 0\0"sv,
+    "C\0\0\0\17INSERT 0 0\0"sv,
+    "C\0\0\0\15ROLLBACK\0"sv,
+    "C\0\0\0\16SAVEPOINT\0"sv,
+    "C\0\0\0\14RELEASE\0"sv,
+    "C\0\0\0\11CALL\0"sv,
+};
+static_assert(common_messages.size() <= first_code_of_a_run);
+
+void put_runs(std::string& summary, Bytes bytes) {
+  while (!bytes.empty()) {
+    const size_t size = std::min(bytes.size(), longest_run);
+    summary.push_back(static_cast<char>(first_code_of_a_run + size - 1));
+    summary.append(bytes.substr(0, size));
+    bytes.remove_prefix(size);
+  }
+}
+
+// All of them, if no whole message begins there.
+Bytes first_message_of(Bytes replies) {
+  if (replies.size() < message_header_bytes) return replies;
+  return replies.substr(0, size_t{1} + big_endian(load<uint32_t>(replies.data() + 1)));
+}
+
+}  // namespace
+
+void put_summary(std::string& summary, Bytes replies) {
+  const char* uncommon = replies.data();
+  while (!replies.empty()) {
+    const Bytes message = first_message_of(replies);
+    replies.remove_prefix(message.size());
+    const auto* const found = std::ranges::find_if(common_messages, [&](Bytes common) {
+      return common.front() == message.front() && common == message;
+    });
+    if (found == common_messages.end()) continue;
+    put_runs(summary, {uncommon, message.data()});
+    summary.push_back(static_cast<char>(found - common_messages.begin()));
+    uncommon = replies.data();
+  }
+  put_runs(summary, {uncommon, replies.data()});
+}
+
+std::optional<std::string> expand_summary(Bytes summary) {
+  std::string replies;
+  while (!summary.empty()) {
+    const auto code = static_cast<uint8_t>(summary.front());
+    summary.remove_prefix(1);
+    if (code < common_messages.size()) {
+      replies.append(common_messages[code]);
+      continue;
+    }
+    if (code < first_code_of_a_run) return std::nullopt;
+    const size_t size = code - first_code_of_a_run + 1;
+    if (size > summary.size()) return std::nullopt;
+    replies.append(summary.substr(0, size));
+    summary.remove_prefix(size);
+  }
+  return replies;
+}
+
+}  // namespace spillway::pgwire::trunk

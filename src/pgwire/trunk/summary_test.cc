@@ -1,0 +1,74 @@
+#include "pgwire/trunk/summary.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "pgwire/wire/replies.h"
+
+namespace spillway::pgwire::trunk {
+namespace {
+
+std::string summary_of(Bytes replies) {
+  std::string summary;
+  put_summary(summary, replies);
+  return summary;
+}
+
+TEST(Summary, ACommonMessageTakesOneByte) {
+  using enum EmptyReply;
+  using enum sql::TransactionStatus;
+  Replies replies;
+  size_t messages = 0;
+  for (const EmptyReply reply : {parse_complete, bind_complete, close_complete, no_data}) {
+    replies.empty_reply(reply);
+    ++messages;
+  }
+  for (const sql::Completion& completion : std::initializer_list<sql::Completion>{{"BEGIN"},
+                                                                                  {"INSERT 0", 1},
+                                                                                  {"INSERT 0", 0},
+                                                                                  {"UPDATE", 1},
+                                                                                  {"UPDATE", 0},
+                                                                                  {"DELETE", 1},
+                                                                                  {"SELECT", 1},
+                                                                                  {"SAVEPOINT"},
+                                                                                  {"RELEASE"},
+                                                                                  {"CALL"},
+                                                                                  {"ROLLBACK"},
+                                                                                  {"COMMIT"}}) {
+    replies.command_complete(completion);
+    ++messages;
+  }
+  for (const sql::TransactionStatus status : {idle, in_block, failed}) {
+    replies.ready_for_query(status);
+    ++messages;
+  }
+  EXPECT_EQ(summary_of(replies.bytes()).size(), messages);
+  EXPECT_EQ(expand_summary(summary_of(replies.bytes())), replies.bytes());
+}
+
+TEST(Summary, LosesNothingWhereverTheRepliesAreCut) {
+  Replies replies;
+  replies.empty_reply(EmptyReply::bind_complete);
+  replies.command_complete({"UPDATE", 2});
+  replies.copy_data(std::string(300, '\0'));
+  replies.command_complete({"COMMIT"});
+  replies.ready_for_query(sql::TransactionStatus::idle);
+  const Bytes all = replies.bytes();
+  for (size_t cut = 0; cut <= all.size(); ++cut)
+    ASSERT_EQ(expand_summary(summary_of(all.substr(0, cut)) + summary_of(all.substr(cut))), all) << cut;
+}
+
+TEST(Summary, AnyBytesComeBackAndNoneMakeItReadPastItsEnd) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::string bytes(random() % 300, '\0');
+    for (char& byte : bytes) byte = static_cast<char>(random() % 2 == 0 ? random() % 6 : random());
+    ASSERT_EQ(expand_summary(summary_of(bytes)), bytes);
+  }
+  EXPECT_EQ(expand_summary("\x7f"), std::nullopt);
+  EXPECT_EQ(expand_summary("\x81x"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace spillway::pgwire::trunk
