@@ -74,6 +74,7 @@ Result<std::unique_ptr<Role>> start_gateway_role(io::Environment& environment, c
   auto role = std::make_unique<GatewayRole>(environment, node, settings.databases, std::move(listener));
   gateway::Options options = settings.options;
   options.cluster = node.cluster;
+  options.name = node.self.name;
   options.listen = node.self.clients;
   RETURN_IF_ERROR(role->start(environment, std::move(options)));
   return role;
