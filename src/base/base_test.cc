@@ -18,6 +18,13 @@ using namespace std::chrono_literals;
 TEST(Checksum, IsTheStandardCrc32cAndCanBeContinued) {
   EXPECT_EQ(crc32c("123456789"), 0xE3069283);
   EXPECT_EQ(crc32c("6789", crc32c("12345")), 0xE3069283);
+  // Short and long input take different ways.
+  std::string bytes;
+  for (uint32_t byte_by_byte = 0; bytes.size() < 600;) {
+    bytes += static_cast<char>(byte_by_byte);
+    byte_by_byte = crc32c(Bytes(bytes).substr(bytes.size() - 1), byte_by_byte);
+    ASSERT_EQ(crc32c(bytes), byte_by_byte) << bytes.size();
+  }
 }
 
 TEST(Decoder, RefusesEveryTruncationOfAMessage) {
