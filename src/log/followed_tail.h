@@ -21,8 +21,9 @@ class FollowedTail final : public Tail {
     ring_.write(appended_, groups);
     appended_ += groups.size();
   }
-  void mark_applied() {
-    for (Watermark* const mark : {&end_, &durable_}) mark->raise_to(raw(appended_));
+  // Another thread may call it, while more is appended.
+  void mark_applied(Lsn until) {
+    for (Watermark* const mark : {&end_, &durable_}) mark->raise_to(raw(until));
     for (Watermark* const mark : {&end_, &durable_}) mark->wake_waiters();
   }
 

@@ -1,24 +1,26 @@
 #include "pool/standby/replayer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <mutex>
+#include <shared_mutex>
 
-#include "log/groups.h"
+#include "base/preload.h"
 #include "page/apply.h"
 #include "pool/misses/recent_redo.h"
 
 namespace spillway::pool {
 namespace {
 
-// Fewer bytes are applied sooner than other workers wake.
-constexpr size_t bytes_worth_sharing = 128 * KiB;
 // RP5 is given up for a page rather than let the memory nodes fall behind.
 constexpr size_t most_open_fetches = 512;
 constexpr size_t most_records_of_a_young_page = 16;
-constexpr size_t most_lanes = 8;
 // One of the workers also receives the next batch of log, which takes several turns.
 constexpr size_t bytes_between_yields = 16 * KiB;
-constexpr size_t entries_fetched_ahead = 8;
+constexpr size_t records_preloaded_together = 16;
+constexpr size_t preloaded_row_bytes = 2 * cache_line_bytes;
+constexpr io::Duration longest_wait_for_forwarder = std::chrono::milliseconds(50);
 // Any more would count as a shortage, in which protected pages give way (F2).
 constexpr size_t refusals_for_a_leaf = 4;
 constexpr size_t refusals_for_an_inner_node = 64;
@@ -31,19 +33,21 @@ Replayer::Replayer(const Internals& pool, log::FollowedTail& tail)
     : pool_(pool),
       parts_(pool_.transfers.parts),
       tail_(tail),
-      lanes_(std::min(pool.transfers.environment.worker_count(), most_lanes)) {}
+      lanes_(pool.transfers.environment, tail, [this](auto records) { return apply_all(records); }) {}
 
 Status Replayer::replay(Lsn from, Bytes groups) {
   const std::lock_guard alone(turn_);
   RETURN_IF_ERROR(tail_.failure());
-  CHECK(from <= tail_.end());
-  Status replayed = replay_all(groups.substr(std::min<size_t>(tail_.end() - from, groups.size())));
+  CHECK(from <= lanes_.end());
+  Status replayed = replay_all(groups.substr(std::min<size_t>(lanes_.end() - from, groups.size())));
   if (!replayed.ok() && !replayed.is(Code::cancelled)) tail_.fail(replayed);
   return replayed;
 }
 
 Status Replayer::add_observer(ReplayObserver& observer, Lsn from) {
   const std::lock_guard alone(turn_);
+  // Unbounded: the lanes wait for nothing but latches.
+  RETURN_IF_ERROR(tail_.wait_durable(lanes_.end(), io::no_deadline));
   const bool is_kept = from >= tail_.oldest();
   std::string groups(is_kept ? tail_.end() - from : 0, '\0');
   if (!is_kept || !tail_.read(from, groups)) return error(Code::unavailable, "the log has moved on too far");
@@ -61,46 +65,39 @@ void Replayer::remove_observer() {
 }
 
 Status Replayer::replay_all(Bytes groups) {
-  CHECK(groups.empty() || log::first_group_size(groups) > 0);
-  const size_t step_bytes = tail_.capacity_bytes() / 4;
   while (!groups.empty()) {
-    const size_t size =
-        std::max(log::whole_groups_size(groups.substr(0, step_bytes)), log::first_group_size(groups));
-    // Unbounded: the forwarder waits only for nodes that answer in time (W3).
-    RETURN_IF_ERROR(pool_.transfers.forwarder.wait_for_lag(2 * step_bytes, io::no_deadline));
-    RETURN_IF_ERROR(replay_step(groups.substr(0, size)));
-    groups.remove_prefix(size);
+    RETURN_IF_ERROR(wait_for_forwarder());
+    ASSIGN_OR_RETURN(const Bytes step, lanes_.begin_step(groups));
+    if (observer_ != nullptr) observer_->before_step();
+    RETURN_IF_ERROR(share_out(step));
+    groups.remove_prefix(step.size());
+    lanes_.end_step();
+    RETURN_IF_ERROR(tail_.failure());
+    if (!groups.empty()) io::yield();
   }
   return {};
 }
 
-Status Replayer::replay_step(Bytes groups) {
-  if (observer_ != nullptr) observer_->before_step();
-  const size_t lane_count = groups.size() < bytes_worth_sharing ? 1 : lanes_.size();
-  for (std::vector<page::Record>& lane : lanes_) lane.clear();
-  page::RecordReader reader(groups, tail_.end());
+// The forwarder waits only for nodes that answer in time (W3).
+Status Replayer::wait_for_forwarder() const {
+  while (waits_for_memory_nodes_) {
+    Status waited = pool_.transfers.forwarder.wait_for_lag(tail_.capacity_bytes() / 2,
+                                                           io::after(longest_wait_for_forwarder));
+    if (!waited.is(Code::timed_out)) return waited;
+  }
+  return {};
+}
+
+Status Replayer::share_out(Bytes groups) {
+  page::RecordReader reader(groups, lanes_.end());
   while (const std::optional<page::Record> record = reader.next()) {
     if (raw(record->page) >= Directory::max_pages) continue;  // A note for storage.
     note_secrets(*record);
     if (observer_ != nullptr) RETURN_IF_ERROR(observer_->observe(*record));
     last_change_ = record->lsn;
-    // Neighbours share a cache line of the directory.
-    lanes_[raw(record->page) / (cache_line_bytes / sizeof(Entry)) % lane_count].push_back(*record);
+    lanes_.add(*record);
   }
-  RETURN_IF_ERROR(reader.status());
-  tail_.append_unapplied(groups);
-
-  std::vector<Status> outcomes(lane_count);
-  io::TaskGroup others(pool_.transfers.environment);
-  for (size_t lane = 1; lane < lane_count; ++lane)
-    others.spawn_on(
-        io::worker_index() + lane, [&, lane] { outcomes[lane] = apply_all(lanes_[lane]); },
-        io::StackSize::large);
-  outcomes[0] = apply_all(lanes_[0]);
-  others.join();
-  for (const Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
-  tail_.mark_applied();
-  return {};
+  return reader.status();
 }
 
 // A tree holds secrets if its root is withheld, or says so when it is formatted.
@@ -116,17 +113,55 @@ void Replayer::note_secrets(const page::Record& record) {
 }
 
 Status Replayer::apply_all(std::span<const page::Record> records) {
-  size_t bytes = 0;
-  for (size_t i = 0; i < records.size(); ++i) {
-    if (i + entries_fetched_ahead < records.size())
-      __builtin_prefetch(&parts_.directory[records[i + entries_fetched_ahead].page], /*rw=*/1);
-    RETURN_IF_ERROR(apply(records[i]));
-    bytes += records[i].encoded_size();
+  for (size_t bytes = 0; !records.empty();) {
+    const auto some = records.first(std::min(records.size(), records_preloaded_together));
+    records = records.subspan(some.size());
+    for (const page::Record& next : records.first(std::min(records.size(), some.size()))) {
+      preload(parts_.directory.find(next.page), sizeof(Entry));
+      preload_shared(next.payload.data());
+    }
+    preload_pages(some);
+    for (const page::Record& record : some) {
+      RETURN_IF_ERROR(apply(record));
+      bytes += record.encoded_size();
+    }
     if (bytes < bytes_between_yields) continue;
     bytes = 0;
     io::yield();
   }
   return {};
+}
+
+// An edit misses the processor's cache on the page's header, on its slots and on the row, each of which says
+// where the next is. Taking one step for many records at a time lets those misses overlap.
+void Replayer::preload_pages(std::span<const page::Record> records) const {
+  struct Target {
+    Entry* entry;
+    Bytes key;
+  };
+  absl::InlinedVector<Target, records_preloaded_together> targets;
+  for (const page::Record& record : records) {
+    Entry& entry = parts_.directory[record.page];
+    const Residence seen = entry.residence.glance();
+    if (!seen.is_resident() || seen.may_be_slice() || !page::holds_edits(record.kind)) continue;
+    preload(seen.page(), page::Page::header_bytes);
+    seen.page()->prefetch_fences();
+    Decoder edits(record.payload);
+    if (const std::optional<page::Edit> edit = page::read_edit(edits)) targets.push_back({&entry, edit->key});
+  }
+  const auto for_each_leaf = [&](auto step) {
+    for (const auto& [entry, key] : targets) {
+      const std::shared_lock lock(entry->latch);
+      if (entry->residence.is_resident() && entry->residence.page()->is_leaf())
+        step(*entry->residence.page(), key);
+    }
+  };
+  for_each_leaf([](const page::Page& leaf, Bytes key) { leaf.preload_slots(key); });
+  for_each_leaf([](const page::Page& leaf, Bytes key) {
+    const size_t place = leaf.candidates_for(key).first;
+    if (place < leaf.size()) preload(leaf.key(place).data(), preloaded_row_bytes);
+    preload(leaf.gap().end() - cache_line_bytes, cache_line_bytes);
+  });
 }
 
 Status Replayer::apply(const page::Record& record) {

@@ -23,16 +23,10 @@ using namespace std::chrono_literals;
 // though.
 constexpr io::Duration pause_between_reads = 25ms;
 constexpr io::Duration pause_while_awaited = 5ms;
-constexpr io::Duration longest_gathering = 10ms;
-constexpr size_t most_gathered_bytes = 4 * MiB;
 constexpr io::Duration longest_lag = 1s;
-// In a takeover. A cold start is slow for minutes, so it is worth waiting while the log comes in.
+// In a takeover (FO4). To find a silent primary out, and to start cold, take the rest of the 5 s of W4.
+constexpr io::Duration longest_catch_up = 2500ms;
 constexpr io::Duration time_between_looks = 500ms;
-constexpr io::Duration longest_standstill = 2s;
-constexpr io::Duration longest_slow_catch_up = 3s;
-constexpr io::Duration longest_catch_up = 60s;
-// Less says that the link is at fault, and not that much log was left.
-constexpr double least_bytes_per_second = 1 * MiB;
 constexpr io::Duration longest_flush = 200ms;
 
 // The stores may be ahead of a standby, and name versions that it has yet to reach. It then waits for those.
@@ -186,6 +180,7 @@ class Follower::Parts {
   std::shared_ptr<pool::PoolState> end_session() {
     session_->readers.reset();
     session_->task.cancel_and_join();
+    session_->replayer.finish();
     session_->warmer.reset();
     last_change_ = std::max(last_change_, session_->replayer.last_change());
     // A page whose redo goes unanswered only loses its copy.
@@ -200,42 +195,27 @@ class Follower::Parts {
     io::run_task(environment_, receiving_worker_, function);
   }
 
-  // While it is behind, the next batches are received as the last ones are applied.
+  // While it is behind, the next batch is received as the last one is parsed, and earlier ones are applied.
   void keep_replaying(pool::Replayer& replayer) {
     Lsn from = tail_.end();
     storage::LogReader::Batch batch;
-    storage::LogReader::Batch next;
     while (!io::is_cancelled()) {
       const Lsn end = from + batch.groups.size();
       const bool reads_on = batch.has_more || batch.groups.empty();
-      Status received;
+      Result<storage::LogReader::Batch> next = storage::LogReader::Batch();
       io::TaskGroup receiving(environment_);
-      if (reads_on) receiving.spawn_on(receiving_worker_, [&] { received = receive(end, next); });
+      if (reads_on) receiving.spawn_on(receiving_worker_, [&] { next = reader_.read(end); });
       if (!batch.groups.empty()) {
         const io::Instant began = io::now();
         if (!replayer.replay(from, batch.groups).ok()) return;
         replay_time_ += io::now() - began;
       }
       receiving.join();
-      if (received.is(Code::not_found)) return tail_.fail(received);
-      if (next.groups.empty()) let_log_gather();
+      if (next.status().is(Code::not_found)) return tail_.fail(next.status());
       from = end;
-      std::swap(batch, next);
-      next.groups.clear();
-      next.has_more = false;
+      batch = next.ok() ? *std::move(next) : storage::LogReader::Batch();
+      if (batch.groups.empty()) let_log_gather();
     }
-  }
-
-  // The more is applied in one step, the less the lanes wait for each other.
-  Status receive(Lsn from, storage::LogReader::Batch& batch) {
-    const io::Deadline deadline = io::after(longest_gathering);
-    do {
-      Result<storage::LogReader::Batch> more = reader_.read(from + batch.groups.size());
-      if (!more.ok()) return batch.groups.empty() ? more.status() : Status();
-      batch.groups += more->groups;
-      batch.has_more = more->has_more;
-    } while (batch.has_more && batch.groups.size() < most_gathered_bytes && io::now() < deadline);
-    return {};
   }
 
   void let_log_gather() {
@@ -250,21 +230,20 @@ class Follower::Parts {
   Status catch_up(Lsn position) {
     on_receiving_worker([this] { reader_.hurry(); });
     note_that_log_is_awaited();
-    const io::Instant began = io::now();
+    const io::Deadline deadline = io::after(longest_catch_up);
     const Lsn first = tail_.durable();
-    for (io::Instant gained_at = began;;) {  // FO4.
-      const Lsn before = tail_.durable();
-      const Status waited = tail_.wait_durable(position, io::after(time_between_looks));
+    for (Lsn before = first;;) {  // FO4.
+      const Status waited = tail_.wait_durable(position, std::min(deadline, io::after(time_between_looks)));
       if (!waited.is(Code::timed_out)) return waited;
       const Lsn reached = tail_.durable();
-      if (reached > before) gained_at = io::now();
-      const io::Duration elapsed = io::now() - began;
-      const double pace = static_cast<double>(reached - first) / io::to_seconds(elapsed);
-      const bool will_arrive =
-          pace >= least_bytes_per_second && io::now() - gained_at < longest_standstill &&
-          pace * io::to_seconds(longest_catch_up) >= static_cast<double>(position - first);
-      if (!will_arrive && (reached == before || elapsed >= longest_slow_catch_up))
+      const io::Duration left = deadline - io::now();
+      if (reached == first || left <= io::Duration::zero())
         return error(Code::timed_out, "it is {} behind the log", format_size(position - reached));
+      // A cold start would leave the same copies stale, and lose the directory and the cache besides.
+      const double looks_left = io::to_seconds(left) / io::to_seconds(time_between_looks);
+      if (static_cast<double>(position - reached) > static_cast<double>(reached - before) * looks_left)
+        session_->replayer.stop_waiting_for_memory_nodes();
+      before = reached;
     }
   }
 

@@ -5,8 +5,8 @@
 //   FO2. Neither the primary nor the keepers wait for it. They keep log for it only while it reads, and
 //        they have room.
 //   FO3. After a failure it does nothing more. Make a new one.
-//   FO4. A takeover waits for it as long as it gains at a pace that will get it there within a minute. One
-//        that gets nothing is given up after half a second, and one that only creeps after three.
+//   FO4. A takeover waits for it 2.5 s at most (W4), and half a second if it gets nothing. If it would not
+//        arrive in that time, it first gives up keeping its memory nodes current.
 #pragma once
 
 #include <functional>

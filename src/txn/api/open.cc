@@ -111,11 +111,8 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::open(io::Environment& envi
                                                            Follower* follower) {
   ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend, take_over(environment, options, deadline));
   std::shared_ptr<pool::PoolState> inherited;
-  if (follower != nullptr) {
-    const io::Instant began = io::now();
+  if (follower != nullptr)
     inherited = follower->hand_over(backend->lineage().current(), backend->tail().start());
-    if (deadline != io::no_deadline) deadline += io::now() - began;  // That wait has its own bound (FO4).
-  }
   return assemble(environment, std::move(backend), options, limits, deadline, std::move(inherited));
 }
 

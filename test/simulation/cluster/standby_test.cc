@@ -214,32 +214,38 @@ TEST_F(Standbys, OneReplacesAPrimaryThatCrawlsWithoutWaitingForItsWorkersOrForAF
   });
 }
 
-// FO4. The takeover also outlasts its usual limit of ten seconds.
-TEST_F(Standbys, ATakeoverWaitsForOneThatIsBehindAsLongAsItGains) {
+// FO4, W4. The primary goes silent, which takes longest to find out.
+TEST_F(Standbys, OneThatIsBehindLeadsWithinFiveSecondsAndIsWarmIfThatIsEnoughToCatchUp) {
   run(2, 2, [&] {
-    NodeMachine* const standby = standbys()[0];
-    standby->machine().pause();
-    cluster_->primary()->machine().run([&] {
-      Transaction writer(*bank_->leader());
-      for (int round = 0; round < 24; ++round) {
-        ASSERT_OK(writer.begin());
-        const TreeId tree = *writer.create_tree();
-        for (int row = 0; row < 512; ++row)
-          ASSERT_OK(writer.put(tree, fmt::format("{:04}", row), std::string(2000, 'x')));
-        ASSERT_OK(writer.commit());
-        ASSERT_OK(writer.begin());
-        ASSERT_OK(writer.drop_tree(tree));
-        ASSERT_OK(writer.commit());
-      }
-    });
-    simulation_.network().limit_bandwidth(standby->name(), 2 * MiB);
-    cluster_->primary()->crash();
-    standby->machine().resume();
-    const io::Instant began = io::now();
-    await([&] { return cluster_->primary() == standby; });
-    EXPECT_GT(io::now() - began, 10s);
-    EXPECT_EQ(metric(standby, "started_warm"), 1);
-    simulation_.network().limit_bandwidth(standby->name(), 0);
+    for (const auto [bytes_per_second, starts_warm] : {std::pair{8 * MiB, true}, {2 * MiB, false}}) {
+      NodeMachine* const old = cluster_->primary();
+      NodeMachine* const standby = standbys()[0];
+      standby->machine().pause();
+      old->machine().run([&] {
+        Transaction writer(*bank_->leader());
+        for (int round = 0; round < 24; ++round) {
+          ASSERT_OK(writer.begin());
+          const TreeId tree = *writer.create_tree();
+          for (int row = 0; row < 512; ++row)
+            ASSERT_OK(writer.put(tree, fmt::format("{:04}", row), std::string(2000, 'x')));
+          ASSERT_OK(writer.commit());
+          ASSERT_OK(writer.begin());
+          ASSERT_OK(writer.drop_tree(tree));
+          ASSERT_OK(writer.commit());
+        }
+      });
+      simulation_.network().limit_bandwidth(standby->name(), bytes_per_second);
+      old->machine().pause();
+      standby->machine().resume();
+      const io::Instant began = io::now();
+      await([&] { return cluster_->primary() == standby; });
+      EXPECT_GT(io::now() - began, 2s);
+      EXPECT_LT(io::now() - began, 5s);
+      EXPECT_EQ(metric(standby, "started_warm"), starts_warm);
+      simulation_.network().limit_bandwidth(standby->name(), 0);
+      old->machine().resume();
+      await_warmth();
+    }
   });
 }
 
