@@ -1,9 +1,9 @@
 #include "storage/extents/extent_table.h"
 
-#include <absl/container/inlined_vector.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 namespace spillway::storage {
 namespace {
@@ -59,21 +59,23 @@ void ExtentTable::replace_by_copy(ExtentId id, const Status& reason) {
 
 Status ExtentTable::apply(const RedoBatch& batch) {
   CHECK(batch.start == applied_);
-  absl::InlinedVector<page::Record, records_applied_together> records;
-  const auto apply_gathered = [&] {
-    prefetch(records);
-    for (const page::Record& record : records) apply(record);
-    records.clear();
-  };
+  std::array<Filing, records_applied_together> filings;
+  size_t count = 0;
+  const auto file_gathered = [&] { file_all(std::span(filings).first(std::exchange(count, 0))); };
   bool has_records = false;
   taken_bytes_ = 0;
   RETURN_IF_ERROR(batch.for_each_record([&](const page::Record& record) {
     has_records = true;
-    records.push_back(record);
-    if (records.size() == records_applied_together) apply_gathered();
+    if (record.page == Placement::page_id) [[unlikely]] {
+      file_gathered();
+      apply_placement(record);
+    } else if (const ExtentId id = layout_.extent_of(record.page); held_.contains(shard_of(id))) {
+      filings[count++] = {record, id, layout_.slot_of(record.page)};
+      if (count == filings.size()) file_gathered();
+    }
     return Status();
   }));
-  apply_gathered();
+  file_gathered();
   applied_ = batch.end;
   if (held_ != ShardSet::all())
     skipped_bytes_ += std::max(batch.end - batch.start, taken_bytes_) - taken_bytes_;
@@ -85,36 +87,28 @@ Status ExtentTable::apply(const RedoBatch& batch) {
 
 // In a large store a record misses the processor's cache five times, each on the way to the next. Taking one
 // step for many records at a time lets those misses overlap.
-void ExtentTable::prefetch(std::span<const page::Record> records) const {
-  absl::InlinedVector<std::pair<const Extent*, Slot>, records_applied_together> pages;
-  for (const page::Record& record : records) {
-    const auto found = extents_.find(layout_.extent_of(record.page));
-    if (found == extents_.end()) continue;
-    found->second->prefetch();
-    pages.emplace_back(found->second.get(), layout_.slot_of(record.page));
+void ExtentTable::file_all(std::span<Filing> filings) {
+  for (Filing& filing : filings) {
+    filing.extent = &find_or_add(filing.id);
+    filing.extent->prefetch();
   }
-  for (const auto& [extent, slot] : pages) extent->prefetch_version(slot);
-  for (const auto& [extent, slot] : pages) extent->prefetch_end_of_buffer(slot);
+  for (const Filing& filing : filings) filing.extent->prefetch_version(filing.slot);
+  for (const Filing& filing : filings) filing.extent->prefetch_end_of_buffer(filing.slot);
+  for (const auto& [record, id, slot, extent] : filings) {
+    extent->add(slot, record, applied_);
+    taken_bytes_ += record.encoded_size();
+    if (extent->has_long_chain(slot)) hot_pages_.insert(record.page);
+  }
 }
 
-void ExtentTable::apply(const page::Record& record) {
-  if (record.page == Placement::page_id) [[unlikely]] {
-    // Every store and every primary then keeps the placement that it has, so the log can go on.
-    Result<Placement> placement = Placement::from_record(record);
-    if (placement.ok()) {
-      learn_placement(*std::move(placement));
-    } else {
-      spdlog::error("skipping the record at {}, which is no placement: {}", record.lsn, placement.status());
-    }
-    return;
+// If it is none, every store and every primary keeps the placement that it has, so the log can go on.
+void ExtentTable::apply_placement(const page::Record& record) {
+  Result<Placement> placement = Placement::from_record(record);
+  if (placement.ok()) {
+    learn_placement(*std::move(placement));
+  } else {
+    spdlog::error("skipping the record at {}, which is no placement: {}", record.lsn, placement.status());
   }
-  const ExtentId id = layout_.extent_of(record.page);
-  if (!held_.contains(shard_of(id))) return;
-  Extent& extent = find_or_add(id);
-  const Slot slot = layout_.slot_of(record.page);
-  extent.add(slot, record, applied_);
-  taken_bytes_ += record.encoded_size();
-  if (extent.has_long_chain(slot)) hot_pages_.insert(record.page);
 }
 
 void ExtentTable::restart_at(Lsn position) {

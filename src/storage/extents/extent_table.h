@@ -107,8 +107,16 @@ class ExtentTable {
   io::Signal changed;
 
  private:
-  void prefetch(std::span<const page::Record> records) const;
-  void apply(const page::Record& record);
+  // A record of a shard that is held, and where it goes.
+  struct Filing {
+    page::Record record;
+    ExtentId id;
+    Slot slot;
+    Extent* extent = nullptr;
+  };
+
+  void file_all(std::span<Filing> filings);
+  void apply_placement(const page::Record& record);
   Extent& find_or_add(ExtentId id);
   Extent& put(ExtentId id, Extent::State state, Runs runs = {});
   void claim(Manifest::Extent named);

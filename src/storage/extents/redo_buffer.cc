@@ -16,6 +16,9 @@ constexpr size_t stream_bytes_per_index_byte = 3;
 constexpr size_t hot_redo_divisor = 4;
 // A copy is worth making to win this fraction of the memory.
 constexpr uint64_t compaction_divisor = 8;
+// A block adds at most this fraction to the stream, so little of the memory is unused.
+constexpr size_t growth_divisor = 32;
+constexpr size_t most_chunks_in_a_block = 16;
 
 }  // namespace
 
@@ -33,7 +36,7 @@ void RedoBuffer::add(Slot slot, const page::Record& record, Lsn version) {
             .size = static_cast<uint32_t>(prefix.bytes().size() + record.payload.size()),
             .replaces_page = replaces_page};
   if (!chains_.empty()) extend(chains_[slot], link, stream_bytes_);
-  if (const size_t bytes = sizeof link + link.size; bytes <= room_in_chunk()) [[likely]] {
+  if (const size_t bytes = sizeof link + link.size; bytes <= room_bytes()) [[likely]] {
     end_ = copy_bytes(copy_bytes(copy_bytes(end_, bytes_of(link)), prefix.bytes()), record.payload);
     stream_bytes_ += bytes;
   } else {
@@ -176,7 +179,7 @@ void RedoBuffer::collect_without_index(Slot slot, PageHistory& history) const {
 
 void RedoBuffer::prefetch_chains(Slot first) const {
   const auto prefetch_at = [this](size_t offset) {
-    if (offset < stream_bytes_) preload_shared(chunks_[offset / chunk_bytes]->data() + offset % chunk_bytes);
+    if (offset < stream_bytes_) preload_shared(place_of(offset));
   };
   absl::InlinedVector<Chain, chains_prefetched_together> rests;
   for (Slot slot = first; slot < chains_.size() && slot - first < chains_prefetched_together; ++slot) {
@@ -198,7 +201,7 @@ void RedoBuffer::prefetch_chains(Slot first) const {
 
 RedoBuffer::Link RedoBuffer::link_at(size_t offset) const {
   if (offset % chunk_bytes + sizeof(Link) <= chunk_bytes) [[likely]] {
-    return load<Link>(chunks_[offset / chunk_bytes]->data() + offset % chunk_bytes);
+    return load<Link>(place_of(offset));
   }
   Link link;
   copy_out(offset, sizeof link, reinterpret_cast<char*>(&link));
@@ -208,22 +211,27 @@ RedoBuffer::Link RedoBuffer::link_at(size_t offset) const {
 void RedoBuffer::append(Bytes bytes) {
   CHECK(stream_bytes_ + bytes.size() <= UINT32_MAX);
   while (!bytes.empty()) {
-    if (room_in_chunk() == 0) {
-      end_ = chunks_.emplace_back(std::make_unique_for_overwrite<Chunk>())->data();
-      preload(end_, chunk_bytes);  // The flusher, on another core, has read it last.
-      count(chunk_bytes + sizeof chunks_.back());
-    }
-    const Bytes part = bytes.substr(0, room_in_chunk());
+    if (room_bytes() == 0) add_block();
+    const Bytes part = bytes.substr(0, room_bytes());
     end_ = copy_bytes(end_, part);
     stream_bytes_ += part.size();
     bytes.remove_prefix(part.size());
   }
 }
 
+// Each block costs a miss in the allocator when it comes and when it goes, and one in the TLB when it is read.
+void RedoBuffer::add_block() {
+  const size_t chunk_count = std::clamp<size_t>(chunks_.size() / growth_divisor, 1, most_chunks_in_a_block);
+  end_ = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(chunk_count * chunk_bytes)).get();
+  for (size_t chunk = 0; chunk < chunk_count; ++chunk) chunks_.push_back(end_ + chunk * chunk_bytes);
+  preload(end_, chunk_bytes);  // The flusher, on another core, has read it last.
+  count(static_cast<int64_t>(chunk_count * (chunk_bytes + sizeof(char*)) + sizeof(char*)));
+}
+
 void RedoBuffer::copy_in(size_t offset, Bytes bytes) {
   while (!bytes.empty()) {
     const Bytes part = bytes.substr(0, chunk_bytes - offset % chunk_bytes);
-    copy_bytes(chunks_[offset / chunk_bytes]->data() + offset % chunk_bytes, part);
+    copy_bytes(place_of(offset), part);
     offset += part.size();
     bytes.remove_prefix(part.size());
   }
@@ -232,7 +240,7 @@ void RedoBuffer::copy_in(size_t offset, Bytes bytes) {
 void RedoBuffer::copy_out(size_t offset, size_t size, char* to) const {
   while (size > 0) {
     const size_t part = std::min(size, chunk_bytes - offset % chunk_bytes);
-    to = copy_bytes(to, {chunks_[offset / chunk_bytes]->data() + offset % chunk_bytes, part});
+    to = copy_bytes(to, {place_of(offset), part});
     offset += part;
     size -= part;
   }

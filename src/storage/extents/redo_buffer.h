@@ -37,7 +37,6 @@ class RedoBuffer {
   std::shared_ptr<RedoBuffer> compacted() const;
 
   void collect(Slot slot, PageHistory& history) const;
-  // Reading the stream in order is far cheaper than missing on each link.
   // Before collecting the pages from `first` on. Each link of a chain is a cache miss that tells where the
   // next is, so this follows many chains in step.
   static constexpr Slot chains_prefetched_together = 32;
@@ -45,11 +44,12 @@ class RedoBuffer {
   // Before add(): first the buffer itself, and then where it will write.
   void prefetch() const {
     __builtin_prefetch(&layout_);
-    __builtin_prefetch(&chains_);
+    __builtin_prefetch(&chunks_);
+    __builtin_prefetch(&hot_pages_);
   }
   void prefetch_end(Slot slot) const {
     if (!chains_.empty()) __builtin_prefetch(&chains_[slot]);
-    preload(end_, std::min(room_in_chunk(), 3 * cache_line_bytes));
+    preload(end_, std::min(room_bytes(), 4 * cache_line_bytes));
   }
   // These two know nothing while there is no index.
   size_t chain_bytes(Slot slot) const { return chains_.empty() ? 0 : chains_[slot].bytes; }
@@ -62,7 +62,6 @@ class RedoBuffer {
  private:
   // On average half of one is wasted for each extent that has changed.
   static constexpr size_t chunk_bytes = 1 * KiB;
-  using Chunk = std::array<char, chunk_bytes>;
 
   // Goes before each record in the stream.
   struct Link {
@@ -89,7 +88,10 @@ class RedoBuffer {
   void extend(Chain& chain, Link& link, uint32_t offset);
   void collect_without_index(Slot slot, PageHistory& history) const;
   Link link_at(size_t offset) const;
-  size_t room_in_chunk() const { return chunks_.size() * chunk_bytes - stream_bytes_; }
+  // In the last block.
+  size_t room_bytes() const { return chunks_.size() * chunk_bytes - stream_bytes_; }
+  char* place_of(size_t offset) const { return chunks_[offset / chunk_bytes] + offset % chunk_bytes; }
+  void add_block();
   void append(Bytes bytes);
   void copy_in(size_t offset, Bytes bytes);
   void copy_out(size_t offset, size_t size, char* to) const;
@@ -102,10 +104,11 @@ class RedoBuffer {
   uint64_t memory_bytes_ = 0;
   uint32_t stream_bytes_ = 0;
   uint32_t replaced_bytes_ = 0;
-  char* end_ = nullptr;  // Of the stream, in the last chunk.
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  char* end_ = nullptr;  // Of the stream, in the last block.
+  std::vector<char*> chunks_;
   std::vector<Chain> chains_;  // The index: one for each page, or none.
   std::vector<HotPage> hot_pages_;
+  std::vector<std::unique_ptr<char[]>> blocks_;  // Of one chunk each at first, and later of more.
 };
 
 }  // namespace spillway::storage

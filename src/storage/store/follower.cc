@@ -9,9 +9,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A wake-up costs as much as dozens of records, so after a small batch we let the next one grow.
+// A batch wakes this thread and the keeper's, which costs as much as hundreds of records, so we let the next one
+// grow. A read that needs its redo ends that. Other reads wait while a batch is filed, so it must not grow large.
 constexpr size_t worthwhile_batch_bytes = 128 * KiB;
-constexpr io::Duration gathering_time = 2ms;
+constexpr size_t large_batch_bytes = 3 * worthwhile_batch_bytes;
+constexpr io::Duration shortest_gathering = 1ms;
+constexpr io::Duration longest_gathering = 8ms;
 
 constexpr io::Duration longest_wait = 10s;
 constexpr io::Duration rest_after_failure = 20ms;
@@ -36,8 +39,9 @@ Status Follower::follow_log() {
       return applied;
     } else if (!applied.ok()) {
       io::sleep_for(rest_after_failure).ignore();
-    } else if (batch_.bytes.size() < worthwhile_batch_bytes && !batch_.has_more) {
-      table_.reader_waiting.wait(io::after(gathering_time)).ignore();
+    } else if (!batch_.has_more &&
+               batch_.bytes.size() < (is_replaying_ ? worthwhile_batch_bytes : large_batch_bytes)) {
+      table_.reader_waiting.wait(io::after(gathering_time_)).ignore();
     } else if (is_replaying_ && table_.has_hot_pages()) {
       // Redo for a page that is an image takes no room. If a replay ran ahead of the making of images, log
       // that fitted the buffer many times over would no longer fit (W3).
@@ -103,6 +107,10 @@ Status Follower::apply_next() {
   }
   checkpointer_.send_report();
   note_whether_replay_has_ended();
+  // Only small batches show that a replay has ended.
+  if (batch_.bytes.size() < worthwhile_batch_bytes && !is_replaying_) gathering_time_ *= 2;
+  if (batch_.bytes.size() >= large_batch_bytes) gathering_time_ /= 2;
+  gathering_time_ = std::clamp(gathering_time_, shortest_gathering, longest_gathering);
   return {};
 }
 

@@ -50,6 +50,7 @@ class Follower {
   RedoBatch batch_;
   bool is_replaying_ = true;  // Until it is at the end of the log with room to spare.
   bool was_batch_small_ = false;
+  io::Duration gathering_time_{};
   io::Instant next_look_at_log_;
   io::Signal all_condensed_;
 };

@@ -320,11 +320,11 @@ TEST(PageStore, AReplayWithoutFlushesFitsHoweverBusyThePagesWere) {
     for (PageId id{}; raw(id) < 420; id = id + 1) {
       const Lsn start = stores.model().end();
       append(stores.model().format(id, 20));
-      pass(3ms);
+      pass(10ms);
       while (stores.model().end() - start < MemoryFeed::batch_bytes) append(stores.model().format(id, 20));
       append(stores.model().change(id));
       stores.feed(0).end_batch_here();
-      pass(3ms);
+      pass(10ms);
     }
     ASSERT_OK(stores.check_all_pages(0));
     ASSERT_LT(stores.metric(0, "store_buffered_bytes"), stores.options().buffer_bytes);
