@@ -8,13 +8,14 @@ def table(runs, slowdown_rate):
     """A star marks a figure that misses the target. The job's own time has one only at `slowdown_rate`.
     The last columns are the p99 of the log's batches and of misses, the threads that waited for a core, and the cores withheld."""
     alone = {run["job"]: run["seconds"] for run in runs if not run["rate"]}
-    lines = [f"{'job':8}{'rate':>7}{'p50 ms':>8}{'p99 ms':>9}{'max ms':>8}{'job s':>8}{'alone s':>8}   log  miss workers keepers memory steal"]
+    lines = [f"{'job':8}{'rate':>7}{'p50 ms':>8}{'p99 ms':>9}{'max ms':>8}{'sent: p99':>10}{'max':>5}{'job s':>8}{'alone s':>8}   log  miss workers keepers memory steal"]
     for run in runs:
         if run["rate"]:
             seconds = alone.get(run["job"])
             slow = seconds is not None and run["rate"] == slowdown_rate and run["seconds"] > SLOWDOWN_LIMIT * seconds
             lines.append(f"{run['job']:8}{run['rate']:7}{run['p50_ms']:8.1f}{run['p99_ms']:8.1f}{' *'[run['p99_ms'] > P99_LIMIT_MS]}"
-                         f"{run['max_ms']:7.0f}{' *'[run['max_ms'] > WAIT_LIMIT_MS]}{run['seconds']:7.1f}{' *'[slow]}"
+                         f"{run['max_ms']:7.0f}{' *'[run['max_ms'] > WAIT_LIMIT_MS]}{run['p99_sent_ms']:10.1f}{run['max_sent_ms']:5.0f}"
+                         f"{run['seconds']:7.1f}{' *'[slow]}"
                          + (" " * 7 if seconds is None else f"{seconds:7.1f}") + f"{run['log_ms'][0]:6.1f}{run['miss_ms'][0]:6.1f}"
                          + "{workers:8.1f}{keepers:8.1f}{memory:7.1f}".format(**run["ready"]) + f"{run['steal']:6.1f}")
     lines += [f"{run['job']} at {run['rate']} failed: {run['error'][:100]}" for run in runs if "error" in run]

@@ -13,16 +13,19 @@ class Second(NamedTuple):
     max_ms: float
 
 
-def _read_log(path):
-    columns = subprocess.check_output(["awk", "$3 ~ /^[0-9]/ { print $3, $5, $6 }", path])
+def _read_log(path, once_sent):
+    latency = "$3 - $7" if once_sent else "$3"
+    columns = subprocess.check_output(["awk", f"$3 ~ /^[0-9]/ {{ print {latency}, $5, $6 }}", path])
     micros, seconds, fraction = numpy.fromstring(columns, dtype=numpy.int64, sep=" ").reshape(-1, 3).T
     return seconds + fraction / 1e6, (micros / 1e3).astype(numpy.float32)
 
 
-def read_latencies(logs):
-    """When each transaction ended, by the wall clock, and how many milliseconds it took."""
+def read_latencies(logs, once_sent=False):
+    """When each transaction ended, by the wall clock, and how many milliseconds it took.
+
+    With `once_sent`, its wait for a free connection is left out."""
     with multiprocessing.Pool(8) as pool:
-        return tuple(map(numpy.concatenate, zip(*pool.map(_read_log, logs))))
+        return tuple(map(numpy.concatenate, zip(*pool.starmap(_read_log, [(log, once_sent) for log in logs]))))
 
 
 def read_timeline(logs, fault_time, first, last):
