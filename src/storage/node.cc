@@ -22,7 +22,7 @@ constexpr size_t store_worker = 1;
 
 log::KeeperOptions keeper_options(const NodeOptions& options) {
   return {.cluster = options.cluster,
-          .directory = options.directory + "/log",
+          .directory = Node::log_directory(options.directory),
           .limit_bytes = options.log_limit_bytes,
           .cache_bytes = options.log_cache_bytes,
           .timing = options.timing};
@@ -139,11 +139,17 @@ struct Node::Parts {
   std::optional<io::TaskGroup> confirming_trust;
 };
 
+bool Node::has_unused_log_directory(io::Disk& disk, const std::string& directory) {
+  return log::Keeper::is_unused(disk, log_directory(directory));
+}
+
 Status Node::create(io::Environment& environment, const NodeOptions& options,
                     const std::vector<io::Address>& nodes, Lsn start) {
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.disk().list(options.directory));
-  if (std::ranges::count(names, "log") > 0 || (std::ranges::count(names, "pages") > 0 && start == Lsn{})) {
+  if ((std::ranges::count(names, "log") > 0 &&
+       !has_unused_log_directory(environment.disk(), options.directory)) ||
+      (std::ranges::count(names, "pages") > 0 && start == Lsn{})) {
     return error(Code::already_exists, "{} already holds a storage node", options.directory);
   }
   log::TimelinePoint restored;

@@ -79,6 +79,9 @@ class Node {
   static Status create(io::Environment& environment, const NodeOptions& options,
                        const std::vector<io::Address>& nodes, Lsn start = {});
   static std::string pages_directory(const std::string& directory) { return directory + "/pages"; }
+  // It may be another disk, or a link to a directory there, and is then in place before the node is created.
+  static std::string log_directory(const std::string& directory) { return directory + "/log"; }
+  static bool has_unused_log_directory(io::Disk& disk, const std::string& directory);
 
   static Result<std::unique_ptr<Node>> start(io::Environment& environment, const NodeOptions& options);
   ~Node();

@@ -27,19 +27,24 @@ constexpr std::string_view lack_of_archive =
 constexpr std::string_view lack_of_head =
     "The backup has no signed head, so the new cluster believes the users that it finds. Look at pg_roles.";
 
-// The directory holds nothing before `fill` runs, and again if that fails.
-Status fill_or_empty(io::Disk& disk, const std::string& directory, absl::FunctionRef<Status()> fill) {
-  RETURN_IF_ERROR(mark_unfinished_restore(disk, directory));
-  Status status = fill();
-  if (status.ok()) return unmark_unfinished_restore(disk, directory);
+void remove_all_but(const std::string& directory, std::initializer_list<std::string_view> kept) {
   std::error_code ignored;
   const io::DiskCall listing;
   for (const auto& entry : std::filesystem::directory_iterator(directory, ignored)) {
     const io::DiskCall removing;
-    const std::string name = entry.path().filename();
-    if (name != "lost+found" && name != unfinished_restore_mark)
+    if (std::ranges::count(kept, entry.path().filename().string()) == 0)
       std::filesystem::remove_all(entry.path(), ignored);
   }
+}
+
+// The directory holds nothing before `fill` runs, and again if that fails.
+Status fill_or_empty(io::Disk& disk, const std::string& directory, absl::FunctionRef<Status()> fill) {
+  const bool has_log_disk = storage::Node::has_unused_log_directory(disk, directory);
+  RETURN_IF_ERROR(mark_unfinished_restore(disk, directory));
+  Status status = fill();
+  if (status.ok()) return unmark_unfinished_restore(disk, directory);
+  if (has_log_disk) remove_all_but(storage::Node::log_directory(directory), {"lost+found"});
+  remove_all_but(directory, {"lost+found", unfinished_restore_mark, has_log_disk ? "log" : ""});
   unmark_unfinished_restore(disk, directory).ignore();
   return status;
 }
@@ -137,6 +142,7 @@ Status restore_node(const Access& access, const backup::RestoreSource& source,
     ASSIGN_OR_RETURN(std::vector<std::string> names, environment.disk().list(node.directory));
     std::erase(names, "lost+found");
     std::erase(names, unfinished_restore_mark);
+    if (storage::Node::has_unused_log_directory(environment.disk(), node.directory)) std::erase(names, "log");
     if (!names.empty())
       return error(Code::already_exists, "{} is not empty, so it is left alone", node.directory);
     return fill_or_empty(environment.disk(), node.directory,

@@ -27,6 +27,12 @@ Status Keeper::check(const KeeperOptions& options) {
                format_size(KeeperOptions::min_limit_bytes));
 }
 
+bool Keeper::is_unused(io::Disk& disk, const std::string& directory) {
+  const Result<std::vector<std::string>> names = disk.list(directory);
+  return names.ok() &&
+         std::ranges::all_of(*names, [](const std::string& name) { return name == "lost+found"; });
+}
+
 Status Keeper::create(io::Environment& environment, const KeeperOptions& options, const Members& members,
                       Lsn start, TimelineId origin) {
   RETURN_IF_ERROR(check(options));
@@ -35,8 +41,8 @@ Status Keeper::create(io::Environment& environment, const KeeperOptions& options
                  max_voters);
   }
   RETURN_IF_ERROR(environment.disk().create_directories(options.directory));
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, environment.disk().list(options.directory));
-  if (!names.empty()) return error(Code::already_exists, "{} is not empty", options.directory);
+  if (!is_unused(environment.disk(), options.directory))
+    return error(Code::already_exists, "{} is not empty", options.directory);
   ControlState state = Replica::empty_state(options, members);
   state.start = state.durable = state.base = start;
   state.acceptor.lineage = Lineage::from_origin(origin);

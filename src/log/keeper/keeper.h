@@ -26,6 +26,8 @@ namespace spillway::log {
 class Keeper {
  public:
   static Status check(const KeeperOptions& options);
+  // Whether the directory is there, and holds no more than a new file system does.
+  static bool is_unused(io::Disk& disk, const std::string& directory);
   // Makes the directory of one of the `members` of a new cluster. The log of one that is restored
   // from a backup starts where the backup's pages end, and has an `origin` that names those pages.
   static Status create(io::Environment& environment, const KeeperOptions& options, const Members& members,
