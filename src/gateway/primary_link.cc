@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr io::Duration patience_with_a_call = 2s;
 // Nobody reads the old connection meanwhile.
 constexpr io::Duration patience_with_a_second_call = 500ms;
+// After a second call has been answered. The worker that has the old connection may only be stalled.
+constexpr io::Duration last_patience = 1500ms;
 constexpr io::Duration hurried_retry_delay = 50ms;
 constexpr io::Duration usual_retry_delay = 300ms;
 constexpr size_t full_batch_bytes = 256 * KiB;
@@ -85,7 +87,7 @@ Status PrimaryLink::converse(const io::Address& node, Connection& connection,
   io::TaskGroup sender(shared_.environment);
   sender.spawn([&] { send_batches(connection); });
   while (current_ == &connection || is_listed(node)) {
-    const io::Duration patience = successor ? 2 * frames::heartbeat_interval : longest_silence;
+    const io::Duration patience = successor ? last_patience : longest_silence;
     const Result<io::Message> message = connection.channel->receive(io::recent_time() + patience);
     if (message.ok()) {
       successor.reset();
