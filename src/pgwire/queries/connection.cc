@@ -43,8 +43,9 @@ void Connection::note_arrival() {
 
 bool Connection::serve_request() {
   while (!has_ended()) {
-    if (!skipping_to_sync_ && run_pipeline()) continue;
-    const std::optional<Message> message = transport_.inbox().take();
+    const bool awaits_more = transport_.inbox().awaits_more();
+    if (!awaits_more && !skipping_to_sync_ && run_pipeline()) continue;
+    const std::optional<Message> message = awaits_more ? std::nullopt : transport_.inbox().take();
     if (!message) {
       await_client();
       return false;
@@ -111,6 +112,7 @@ void Connection::say_farewell() {
 // They are a quarter of what an idle connection holds.
 void Connection::release_buffers() {
   prepared_.release_buffers();
+  transport_.inbox().shrink();
   responder_.deferred().release_buffers();
   session_.release_buffers();
   if (MemoryAccount* account = MemoryContext::current().account) account->settle();
@@ -149,6 +151,7 @@ bool Connection::run_pipeline() {
       if (failed || !runner.is_at_sync() || has_ended()) break;
       handle(*transport_.inbox().take());
     } while (runner.has_next() && !has_ended() && settings_.client_encoding() == nullptr);
+    if (!failed && runner.has_come_to_torn_request()) transport_.inbox().await_more();
   }
   if (failed) [[unlikely]] {
     skip_to_sync(std::move(failed));
@@ -246,7 +249,7 @@ void Connection::finish_request(sql::Failure failed) {
   if (responder_.has_ended()) return;
   // These two come before the wait for the log, while their memory is still in the processor's cache.
   prepared_.close_ended_portals();
-  transport_.inbox().shrink();
+  transport_.inbox().shrink(/*has_many_in_flight=*/has_deferred_answers());
   is_amid_request_ = false;
   responder_.end_request();
   if (responder_.deferred().is_full()) send_answers();

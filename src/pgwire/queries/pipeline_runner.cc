@@ -20,6 +20,18 @@ bool take_prefix(Bytes& messages, Bytes prefix) {
   return true;
 }
 
+// Whether they end within a step, or within the Sync behind one.
+bool is_torn_step(Bytes messages) {
+  if (messages.starts_with('B') && !take_message(messages)) return is_beginning_of_short_message(messages);
+  take_prefix(messages, describe_unnamed_portal);
+  const auto is_part_of = [&](Bytes whole) {
+    return messages.size() < whole.size() && whole.starts_with(messages);
+  };
+  return !messages.empty() &&
+         std::ranges::any_of(std::array{describe_unnamed_portal, execute_whole_unnamed_portal, sync},
+                             is_part_of);
+}
+
 }  // namespace
 
 PipelineRunner::PipelineRunner(Prepared& prepared, Bytes messages, size_t lookahead)
@@ -27,18 +39,23 @@ PipelineRunner::PipelineRunner(Prepared& prepared, Bytes messages, size_t lookah
   Bytes rest = messages;
   BindRequest bind;
   bool is_full = false;
-  for (bool is_first = true; !is_full && take_step(rest, bind);) {
+  size_t bytes_of_records = 0;
+  while (!is_full && take_step(rest, bind)) {
     if (!take_prefix(rest, sync)) continue;
     pipeline_.end_request();
     is_full = pipeline_.is_full(lookahead);  // PR4.
-    if (std::exchange(is_first, false) && !rest.empty()) {
-      const size_t records = messages.size() / (messages.size() - rest.size()) + 1;
-      steps_.reserve(pipeline_.reserve_for(records));
-    }
+    const bool is_first = std::exchange(bytes_of_records, messages.size() - rest.size()) == 0;
+    if (is_first && !rest.empty())
+      steps_.reserve(pipeline_.reserve_for(messages.size() / bytes_of_records + 1));
   }
-  bytes_ = messages.size() - rest.size();
-  has_stopped_short_ =
-      !is_full && pipeline_.size() < sql::statements_ahead && take_message(rest) && !rest.empty();
+  is_torn_ = !is_full && bytes_of_records > 0 && is_torn_step(rest);
+  if (is_torn_) {
+    pipeline_.drop_unended_request();
+    steps_.resize(pipeline_.size());
+  }
+  bytes_ = is_torn_ ? bytes_of_records : messages.size() - rest.size();
+  has_stopped_short_ = !is_full && !is_torn_ && pipeline_.size() < sql::statements_ahead &&
+                       take_message(rest) && !rest.empty();
 }
 
 bool PipelineRunner::take_step(Bytes& messages, BindRequest& bind) {
@@ -80,7 +97,10 @@ sql::Failure PipelineRunner::run_next(sql::Session& session, Responder& responde
     inbox.skip(steps_[next_].message_bytes);
     failed = run_step(next_++, session, responder);
     // Once a step has set an encoding, the rest need converting.
-    if (responder.client_encoding() != nullptr) steps_.resize(next_);
+    if (responder.client_encoding() != nullptr) {
+      steps_.resize(next_);
+      is_torn_ = false;
+    }
   } while (!failed && next_ < steps_.size() && !is_at_sync());
   const bool ends_transaction =
       inbox.unread().starts_with(sync) && session.status() == sql::TransactionStatus::idle;

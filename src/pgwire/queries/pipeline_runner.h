@@ -9,6 +9,8 @@
 //        runner can be dropped between any two, and must be once its statements may have changed.
 //   PR4. It stops looking ahead only behind a Sync, unless one request alone is too long. Otherwise a transaction
 //        would wait for the pages of later ones while it held its locks.
+//   PR5. Nor does it begin a request behind a record if that request ends in the middle of a message. The rest is
+//        on its way, and the transaction would hold its locks until the worker next reads.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -39,6 +41,7 @@ class PipelineRunner {
   [[nodiscard]] sql::Failure run_next(sql::Session& session, Responder& responder, Inbox& inbox);
   // Whether that was a whole record. The inbox's next message is then its Sync.
   bool is_at_sync() const { return pipeline_.ends_request(next_ - 1); }
+  bool has_come_to_torn_request() const { return is_torn_ && next_ == steps_.size(); }  // PR5.
 
  private:
   struct Step {
@@ -56,6 +59,7 @@ class PipelineRunner {
   size_t bytes_ = 0;
   size_t next_ = 0;
   bool has_stopped_short_ = false;
+  bool is_torn_ = false;
   absl::InlinedVector<Step, 6> steps_;
   sql::Pipeline pipeline_;
 };

@@ -80,6 +80,30 @@ TEST(Records, NoneIsHeldForARequestThatHasOnlyBegunToArrive) {
   });
 }
 
+TEST(Records, OneThatIsTornTakesNoLockUntilItsRestHasCome) {
+  with_statements([](TestServer& server, TestClient& client) {
+    client.query("INSERT INTO t VALUES (1)");
+    TestClient other = server.log_in();
+    const std::string lock = call("lock", {"1"});
+    const std::string torn = lock + record("find", 1);
+    for (const size_t cut : {lock.size() + 1, lock.size() + 9, torn.size() - 7, torn.size() - 1}) {
+      client.send(record("find", 2) + torn.substr(0, cut));
+      EXPECT_EQ(client.replies(), "2 C(SELECT 0) Z(I)");
+      EXPECT_EQ(other.query("SELECT id FROM t FOR UPDATE NOWAIT"), "T D(1) C(SELECT 1) Z(I)") << cut;
+      client.send(torn.substr(cut));
+      EXPECT_EQ(client.replies(), "2 D(1) C(SELECT 1) 2 D(1) C(SELECT 1) Z(I)");
+    }
+  });
+}
+
+TEST(Records, ABindWithAnImpossibleLengthIsNotWaitedFor) {
+  with_statements([](TestServer&, TestClient& client) {
+    client.send(record("find", 1) + call("find", {"1"}) + std::string("B\0\0\0\1", 5));
+    EXPECT_EQ(client.replies(), "2 C(SELECT 0) Z(I)");
+    EXPECT_THAT(client.replies(), testing::EndsWith("E(FATAL 08P01) closed"));
+  });
+}
+
 TEST(Records, ATimeoutOrACancelRequestEndsOnlyTheOneThatRuns) {
   with_statements([](TestServer& server, TestClient& client) {
     client.send(record("sleep", 100'000'000) + record("add", 1) + call("set", {"statement_timeout", "50"}) +

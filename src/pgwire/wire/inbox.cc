@@ -11,6 +11,7 @@ constexpr size_t header_bytes = 1 + sizeof(uint32_t);  // The type, and a length
 
 constexpr size_t initial_capacity = 1 * KiB;
 constexpr size_t idle_capacity = 8 * KiB;
+constexpr size_t pipelining_capacity = 32 * KiB;
 constexpr size_t streaming_capacity = 64 * KiB;
 
 size_t announced_bytes(Bytes input) { return size_t{1} + big_endian(load<uint32_t>(input.data() + 1)); }
@@ -24,6 +25,11 @@ std::optional<Message> take_message(Bytes& rest) {
   const Message message{rest.front(), {rest.data() + header_bytes, size - header_bytes}};
   rest.remove_prefix(size);
   return message;
+}
+
+bool is_beginning_of_short_message(Bytes bytes) {
+  if (bytes.size() < header_bytes) return !bytes.empty();
+  return announced_bytes(bytes) > bytes.size() && announced_bytes(bytes) <= idle_capacity;
 }
 
 Inbox::Inbox(MemoryBudget& budget, io::Duration stall_timeout)
@@ -41,7 +47,7 @@ std::optional<Message> Inbox::take() {
 Status Inbox::receive(io::Socket& socket, size_t max_body_bytes, io::Deadline deadline) {
   while (true) {
     ASSIGN_OR_RETURN(const size_t wanted, next_message_bytes(max_body_bytes));
-    if (wanted <= unread().size()) {
+    if (!std::exchange(awaits_more_, false) && wanted <= unread().size()) {
       large_message_deadline_ = io::no_deadline;
       return {};
     }
@@ -89,8 +95,9 @@ Status Inbox::make_room(size_t message_bytes) {
   return {};
 }
 
-void Inbox::shrink() {
-  if (capacity_ > idle_capacity && unread().empty()) move_to_buffer_of(idle_capacity);
+void Inbox::shrink(bool has_many_in_flight) {
+  const size_t kept = has_many_in_flight ? pipelining_capacity : idle_capacity;
+  if (capacity_ > kept && unread().empty()) move_to_buffer_of(kept);
 }
 
 void Inbox::move_to_buffer_of(size_t capacity) {

@@ -21,6 +21,8 @@ struct Message {
 
 // The first message of `rest`, if all of it is there. It is removed from `rest`.
 std::optional<Message> take_message(Bytes& rest);
+// Whether they are the first bytes of a message of a usual size, so that its rest must be on its way.
+bool is_beginning_of_short_message(Bytes bytes);
 
 class Inbox {
  public:
@@ -35,8 +37,11 @@ class Inbox {
   Bytes unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
   // Takes whole messages that the caller has read there.
   void skip(size_t bytes) { begin_ += bytes; }
-  // For a client that may now be idle for long.
-  void shrink();
+  // Makes the next receive() read, although there are messages. The last of them must be incomplete.
+  void await_more() { awaits_more_ = true; }
+  bool awaits_more() const { return awaits_more_; }
+  // For a client that may now be idle for long. One that keeps many requests in flight is left room for them.
+  void shrink(bool has_many_in_flight = false);
   // Moves to a new buffer.
   void renew() { move_to_buffer_of(capacity_); }
 
@@ -51,6 +56,7 @@ class Inbox {
   size_t capacity_ = 0;
   size_t begin_ = 0;
   size_t end_ = 0;
+  bool awaits_more_ = false;
   io::Deadline large_message_deadline_ = io::no_deadline;
 };
 

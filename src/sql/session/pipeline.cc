@@ -33,6 +33,12 @@ void Pipeline::end_request() {
   ended_parameters_ = static_cast<uint32_t>(raw_.size());
 }
 
+void Pipeline::drop_unended_request() {
+  calls_.resize(ended_calls_);
+  raw_.resize(ended_parameters_);
+  values_.resize(ended_parameters_);
+}
+
 size_t Pipeline::reserve_for(size_t times) {
   calls_.reserve(std::min(times * calls_.size(), 2 * lookahead));
   raw_.reserve(std::min(times * raw_.size(), max_parameters));

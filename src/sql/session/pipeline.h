@@ -34,6 +34,7 @@ class Pipeline {
   void add(Statement& statement, std::span<const RawParameter> parameters);
   // A Sync follows the statement that was added last.
   void end_request();
+  void drop_unended_request();
   bool ends_request(size_t position) const { return calls_[position].ends_request; }
   // Makes room for so many times what it has, within bounds. Gives the number of statements.
   size_t reserve_for(size_t times);
