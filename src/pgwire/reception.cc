@@ -5,7 +5,10 @@
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 #include "pgwire/queries/connection_loop.h"
+#include "pgwire/trunk/recorder.h"
+#include "pgwire/trunk/trunk.h"
 #include "pgwire/wire/failures.h"
+#include "spillway/database.h"
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/revocations.h"
 #include "sql/catalog/setting_defaults.h"
@@ -48,6 +51,15 @@ bool is_unusually_large(const Startup& startup) {
 
 sql::Revocations::Watch hang_up_if_revoked(Link& link, sql::Engine& engine, const std::string& user) {
   return {engine.revocations(), user, [&link] { link.socket().shutdown(); }};
+}
+
+// Null for a client that has come directly.
+trunk::Stream* stream_of(Link& link) {
+  return link.gateway_leg() == nullptr ? nullptr : static_cast<trunk::Stream*>(&link.socket());
+}
+
+sql::Failure unavailable(const Status& reason) {
+  return failure(sqlstate::cannot_connect_now, "the database is unavailable: {}", reason.message());
 }
 
 sql::Failure unknown_database(std::string_view name) {
@@ -112,6 +124,7 @@ struct Reception::Login {
   const Startup startup;
   const sql::Revocations::Watch hang_up;
   sql::User user;
+  std::unique_ptr<trunk::Continuation> continuation;  // Of a session that is resumed.
 };
 
 void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
@@ -125,16 +138,41 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
     unseen_memory.resize(stack_bytes + (tls_ ? io::openssl_session_bytes : 0));
     make_room_among_strangers();
     link.emplace(workers_, std::move(socket), large_message_budget_, options_);
+    if (const auto* stream = dynamic_cast<trunk::Stream*>(&link->socket()))
+      link->set_gateway_leg(stream->origin.leg);
     const sql::Failure refusal = identify(*link, engine, login);
     pacer_.note_end(login && !refusal);
     note_identified();
     if (refusal) return turn_away(*link, *refusal, login ? login->user.name : "");
   }
-  if (!login) return;
+  if (login) let_in(*link, *engine, login);
+}
+
+void Reception::resume(std::unique_ptr<trunk::Stream> socket, trunk::ResumeRequest request,
+                       sql::Engine& engine) {
+  trunk::Stream& stream = *socket;
+  Link link(workers_, std::move(socket), large_message_budget_, options_);
+  link.set_gateway_leg(stream.origin.leg);
+  auto continuation = std::make_unique<trunk::Continuation>();
+  if (const sql::Failure refusal = trunk::catch_up(stream, std::exchange(request, {}), *continuation))
+    return turn_away(link, *refusal, "");
+
+  const trunk::Ticket& ticket = continuation->ticket;
+  Startup startup{.user = ticket.user.name, .database = ticket.database};
+  for (const auto& [name, value] : ticket.startup_settings) startup.settings.emplace_back(name, value);
+  std::optional<Login> login(std::in_place, std::move(startup), link, engine);
+  if (const sql::Failure refusal = trunk::check_user(ticket, stream.trunk().term()))
+    return turn_away(link, *refusal, ticket.user.name);
+  login->user = ticket.user;
+  login->continuation = std::move(continuation);
+  let_in(link, engine, login);
+}
+
+void Reception::let_in(Link& link, sql::Engine& engine, std::optional<Login>& login) {
   const MemoryAccount::Handle account = MemoryAccount::open(memory_of(login->user));
   const ChargedTo connection(account.get());
   const std::string name = login->user.name;
-  if (const sql::Failure refusal = admit(*link, *engine, *account, login)) turn_away(*link, *refusal, name);
+  if (const sql::Failure refusal = admit(link, engine, *account, login)) turn_away(link, *refusal, name);
 }
 
 void Reception::see_off(io::Socket& socket) {
@@ -156,7 +194,7 @@ sql::Failure Reception::identify(Link& link, sql::Engine* engine, std::optional<
   const io::Lobby::Stay stay(lobby_, link.socket());
   // Anyone can ask for handshakes, and those of TLS take as long as ten payments.
   const io::BackgroundScope background;
-  auto greeting = read_startup(link, tls(), deadline);
+  auto greeting = read_startup(link, link.gateway_leg() == nullptr ? tls() : nullptr, deadline);
   if (!greeting.ok()) return link_failure(greeting.status());
   if (const auto* key = std::get_if<CancelKey>(&*greeting)) {
     sessions_.cancel(*key);
@@ -176,25 +214,27 @@ sql::Failure Reception::identify(Link& link, sql::Engine* engine, std::optional<
 
 sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccount& account,
                               std::optional<Login>& login) {
-  std::optional<io::BackgroundScope> background(std::in_place);
+  std::unique_ptr<trunk::Continuation> continuation = std::move(login->continuation);
+  std::optional<io::BackgroundScope> background;
+  if (!continuation) background.emplace();  // One that is resumed may have payments waiting.
   MemoryReservation unseen_memory;
   unseen_memory.resize(link.unseen_bytes());
   link.renew_buffers();
-  link.replies().authentication(Authentication::ok);
+  if (!continuation) link.replies().authentication(Authentication::ok);
   const Startup& startup = login->startup;
   const sql::Revocations::Watch hang_up = hang_up_if_revoked(link, engine, startup.user);
   // As CREATE DATABASE has cut it.
   const std::string database(sql::truncated_name(startup.database));
   const bool is_known = engine.has_database(database);  // Reading the defaults confirms this too (R6).
   sql::Settings settings(login->user, database);
-  const auto defaults = sql::find_defaults(engine.database(), startup.user, database);
-  if (!defaults.ok()) {
-    return failure(sqlstate::cannot_connect_now, "the database is unavailable: {}",
-                   defaults.status().message());
-  }
+  const Result<sql::SettingDefaults> defaults =
+      continuation ? trunk::to_settings(continuation->ticket.defaults)
+                   : sql::find_defaults(engine.database(), startup.user, database);
+  if (!defaults.ok()) return unavailable(defaults.status());
   settings.set_user_defaults(*defaults);
   // A default that names a role which the user has lost must not lock it out.
-  if (!engine.may_begin_with_role_of(settings)) settings.set_initial("role", "none");
+  const bool has_lost_role = !engine.may_begin_with_role_of(settings);
+  if (has_lost_role && !continuation) settings.set_initial("role", "none");
   if (sql::Failure refusal = apply(startup, settings)) return refusal;
   if (!engine.may_begin_with_role_of(settings)) {
     return failure(sqlstate::insufficient_privilege, R"(permission denied to set role "{}")",
@@ -203,16 +243,30 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
   if (!is_known) return unknown_database(database);
   if (!engine.may_connect(login->user, database))
     return failure(sqlstate::insufficient_privilege, R"(permission denied for database "{}")", database);
+  if (trunk::Stream* const stream = stream_of(link); stream != nullptr && !continuation) {
+    if (stream->is_detached()) return nullptr;
+    Result<trunk::Ticket> ticket = trunk::issue_ticket(*stream, login->user, stream->trunk().term());
+    if (!ticket.ok()) return unavailable(ticket.status());
+    ticket->database = database;
+    ticket->defaults = trunk::to_named_values(*defaults);
+    if (has_lost_role) ticket->defaults.push_back({"role", "none"});
+    for (const auto& [name, value] : startup.settings) ticket->startup_settings.push_back({name, value});
+    continuation = std::make_unique<trunk::Continuation>(*std::move(ticket));
+  }
   login.reset();  // RE1
   if (!account.has_room_to_begin()) {
     return failure(sqlstate::too_many_connections,
                    R"(there is no memory left for another client of user "{}")", settings.user().name);
   }
   background.reset();
-  return serve(link, engine, std::move(settings));
+  return serve(link, engine, std::move(settings), std::move(continuation));
 }
 
 void Reception::turn_away(Link& link, const sql::SqlError& refusal, const std::string& user) {
+  if (trunk::Stream* const stream = stream_of(link); stream != nullptr && stream->is_resumed()) {
+    if (refusal.state == sqlstate::cannot_connect_now) return stream->detach();  // Its gateway tries again.
+    failed_resumptions_.add();
+  }
   (refusal.state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
   log_refusal(link.socket().peer(), refusal, user);
   link.replies().report(Severity::fatal, refusal);
@@ -229,9 +283,20 @@ std::shared_ptr<UserMemory> Reception::memory_of(const sql::User& user) {
   return memory;
 }
 
-sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings) {
+std::optional<CancelKey> Reception::enter(const sql::User& user, sql::Engine& engine,
+                                          const trunk::Continuation* continuation) {
+  if (continuation == nullptr) return sessions_.enter(user);
+  return continuation->is_resumed ? sessions_.enter_again(user, continuation->ticket.key)
+                                  : sessions_.enter_through_gateway(user, engine.database().epoch());
+}
+
+sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings,
+                              std::unique_ptr<trunk::Continuation> continuation) {
+  trunk::Stream* const stream = stream_of(link);
+  // Its trunk's successor has not waited for it (TR1). From here to the Recorder the task does not suspend.
+  if (stream != nullptr && stream->is_detached()) return nullptr;
   const sql::User user = settings.user();
-  const std::optional<CancelKey> key = sessions_.enter(user);
+  const std::optional<CancelKey> key = enter(user, engine, continuation.get());
   if (!key) {
     return failure(sqlstate::too_many_connections,
                    "too many clients: the limit is {}, of which a read-only user may have half{}",
@@ -240,15 +305,24 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
                        ? ""
                        : fmt::format(R"(, and role "{}" {})", user.name, user.connection_limit));
   }
-  logins_.add();
+  (continuation && continuation->is_resumed ? resumptions_ : logins_).add();
   Connection connection(link, acknowledgements_[io::worker_index()], engine, std::move(settings), *key);
   sessions_.route_cancels(*key, connection);
   // Hanging up does not stop what has been received already.
   const sql::Revocations::Watch terminate(engine.revocations(), user.name,
                                           [&] { connection.session().terminate(); });
-  ConnectionLoop(link, turnstiles_[io::worker_index()], connection).run(stacks_[io::worker_index()]);
+  std::unique_ptr<trunk::Recorder> recorder;
+  sql::Failure refusal;
+  if (stream != nullptr) {
+    continuation->ticket.key = *key;
+    recorder = std::make_unique<trunk::Recorder>(*stream, link, connection, *continuation);
+    if (continuation->is_resumed) refusal = recorder->restore(*continuation);
+    continuation.reset();
+  }
+  if (!refusal)
+    ConnectionLoop(link, turnstiles_[io::worker_index()], connection).run(stacks_[io::worker_index()]);
   sessions_.leave(*key, user);
-  return nullptr;
+  return refusal;
 }
 
 // It names only a user that exists, since a password is easily typed in place of a name. A stranger can cause
@@ -283,6 +357,11 @@ uint64_t Reception::abandoned_transactions() const {
 void Reception::report(MetricsVisitor& visitor) const {
   visitor.gauge("client_connections", "Clients that are logged in.", static_cast<double>(sessions_.size()));
   visitor.counter("client_logins_total", "Clients that were let in.", logins_.value());
+  constexpr std::string_view of_resumptions =
+      "Sessions that gateways have brought from another primary or link.";
+  visitor.counter("client_resumptions_total", of_resumptions, resumptions_.value(), {{"result", "resumed"}});
+  visitor.counter("client_resumptions_total", of_resumptions, failed_resumptions_.value(),
+                  {{"result", "closed"}});
   constexpr std::string_view help = "Clients that were turned away.";
   visitor.counter("client_refusals_total", help, wrong_passwords_.value(), {{"reason", "password"}});
   visitor.counter("client_refusals_total", help, other_refusals_.value(), {{"reason", "other"}});

@@ -23,6 +23,7 @@
 #include "pgwire/queries/acknowledgement_queue.h"
 #include "pgwire/queries/turnstile.h"
 #include "pgwire/sessions.h"
+#include "pgwire/trunk/continuation.h"
 #include "pgwire/wire/link.h"
 
 namespace spillway::pgwire {
@@ -37,6 +38,9 @@ class Reception {
   // It calls `note_identified` once the client is known or refused.
   void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
                absl::FunctionRef<void()> note_identified);
+  // The same for a client that a gateway has brought from another connection.
+  void resume(std::unique_ptr<trunk::Stream> stream, trunk::ResumeRequest request, sql::Engine& engine);
+  void cancel(CancelKey key) { sessions_.cancel(key); }
   // For a caller that has hung up before its login began.
   void see_off(io::Socket& socket);
   // A task of each worker runs this for as long as that engine has clients, and is cancelled with them.
@@ -54,11 +58,15 @@ class Reception {
   void make_room_among_strangers();
   // Leaves `login` empty if the client only wanted to cancel.
   sql::Failure identify(Link& link, sql::Engine* engine, std::optional<Login>& login);
+  void let_in(Link& link, sql::Engine& engine, std::optional<Login>& login);
   sql::Failure admit(Link& link, sql::Engine& engine, const MemoryAccount& account,
                      std::optional<Login>& login);
   void turn_away(Link& link, const sql::SqlError& refusal, const std::string& user);
   std::shared_ptr<UserMemory> memory_of(const sql::User& user);
-  sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings);
+  sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings,
+                     std::unique_ptr<trunk::Continuation> continuation);
+  std::optional<CancelKey> enter(const sql::User& user, sql::Engine& engine,
+                                 const trunk::Continuation* continuation);
   void log_refusal(const io::Address& peer, const sql::SqlError& refusal, const std::string& user);
   const io::TlsContext* tls() const { return tls_ ? &*tls_ : nullptr; }
 
@@ -80,6 +88,8 @@ class Reception {
   std::deque<io::StackPool> stacks_;
 
   Counter logins_;
+  Counter resumptions_;
+  Counter failed_resumptions_;
   Counter wrong_passwords_;
   Counter other_refusals_;
   io::LogThrottle warnings_{std::chrono::seconds(1)};

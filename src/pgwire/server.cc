@@ -10,6 +10,7 @@
 #include "io/tasks/long_work_count.h"
 #include "pgwire/login/login_queue.h"
 #include "pgwire/reception.h"
+#include "pgwire/trunk/trunks.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -41,9 +42,12 @@ constexpr auto time_between_looks_for_room = std::chrono::milliseconds(2);
 constexpr uint64_t worrying_hangups_a_second = 10;
 constexpr auto memory_of_overload = std::chrono::seconds(3);
 
+constexpr auto time_to_drain = std::chrono::seconds(1);
+
 // The time for which this node leads.
 struct Term {
   sql::Engine& engine;
+  std::optional<trunk::Term> of_gateways;
   io::TaskGroup clients;
 };
 
@@ -56,6 +60,8 @@ struct Server::Parts {
         max_sockets(std::min(options.max_connections + spare_sockets, most_sockets(environment))),
         listener(std::move(listener)),
         reception(options, std::move(tls), environment),
+        signer(environment.credentials(), options.password),
+        trunks(environment, !options.password.empty()),
         sockets_of_worker(environment.worker_count()),
         tasks(environment) {
     while (queues.size() < environment.worker_count())
@@ -71,17 +77,36 @@ struct Server::Parts {
       // Unbounded: it waits for callers, until it is cancelled.
       Result<std::unique_ptr<io::Socket>> socket = listener->accept(io::no_deadline);
       if (socket.ok()) {
-        enqueue(*std::move(socket));
+        enqueue(*std::move(socket), worker_with_fewest_sockets());
       } else if (io::sleep_for(accept_retry_delay).ok() && accept_warnings.allows()) {
         spdlog::warn("cannot accept a client: {}", socket.status());
       }
     }
   }
 
-  // For the worker with the fewest: taking turns would go wrong once some clients leave.
-  void enqueue(std::unique_ptr<io::Socket> socket) {
-    const size_t worker =
-        std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
+  // Taking turns would go wrong once some clients leave.
+  size_t worker_with_fewest_sockets() const {
+    return std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
+  }
+
+  // Sessions that are resumed pass the queue by, since they shake no hands and their clients are waiting.
+  trunk::Handlers handlers_of_streams(Term& of) {
+    return {
+        .log_in =
+            [this](std::unique_ptr<trunk::Stream> stream) { enqueue(std::move(stream), io::worker_index()); },
+        .resume =
+            [this, &of](std::unique_ptr<trunk::Stream> stream, trunk::ResumeRequest request) {
+              ++sockets_of_worker[io::worker_index()];
+              auto serve = [this, &of, stream = std::move(stream), request = std::move(request)]() mutable {
+                reception.resume(std::move(stream), std::move(request), of.engine);
+                --sockets_of_worker[io::worker_index()];
+              };
+              of.clients.spawn(std::move(serve), io::StackSize::large);
+            },
+        .cancel = [this](CancelKey key) { reception.cancel(key); }};
+  }
+
+  void enqueue(std::unique_ptr<io::Socket> socket, size_t worker) {
     ++queued;
     ++sockets_of_worker[worker];
     queues[worker].add(std::move(socket));
@@ -177,6 +202,8 @@ struct Server::Parts {
   const size_t max_sockets;
   const std::unique_ptr<io::Listener> listener;
   Reception reception;
+  const trunk::Signer signer;
+  trunk::Trunks trunks;
   std::vector<std::atomic<size_t>> sockets_of_worker;  // With those in its queue.
   std::deque<LoginQueue> queues;
   Counter abandoned_logins;
@@ -186,7 +213,7 @@ struct Server::Parts {
   std::atomic<io::Instant> loses_clients_until{};
   std::atomic<io::Instant> loses_callers_until{};
   io::LogThrottle accept_warnings{accept_retry_delay};
-  std::mutex term_mutex;
+  mutable std::mutex term_mutex;
   std::unique_ptr<Term> term;
   io::TaskGroup tasks;
 };
@@ -224,14 +251,24 @@ Server::Server(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
 Server::~Server() { stand_by(); }
 
+void Server::serve_gateways(io::ChannelServer& channels) { parts_->trunks.listen(channels); }
+
 void Server::lead(sql::Engine& engine) {
-  std::unique_ptr<Term> term(new Term{engine, io::TaskGroup(parts_->environment)});
+  std::unique_ptr<Term> term(new Term{engine, std::nullopt, io::TaskGroup(parts_->environment)});
+  Term& begun = *term;
+  if (parts_->trunks.is_listening())
+    begun.of_gateways.emplace(parts_->environment, engine, parts_->signer,
+                              parts_->handlers_of_streams(begun));
   for (size_t worker = 0; worker < parts_->environment.worker_count(); ++worker)
     term->clients.spawn_on(worker, [this, &engine] { parts_->reception.acknowledge_commits(engine); });
   CHECK(parts_->replace_term(std::move(term)) == nullptr);
+  if (begun.of_gateways) parts_->trunks.open(*begun.of_gateways, begun.clients);
 }
 
+void Server::drain_gateways() { parts_->trunks.drain(io::after(time_to_drain)); }
+
 void Server::stand_by(const std::function<void()>& before_waiting) {
+  parts_->trunks.close();
   const std::unique_ptr<Term> ended = parts_->replace_term(nullptr);
   if (ended) ended->clients.cancel();
   if (before_waiting) before_waiting();
@@ -248,6 +285,9 @@ void Server::report(MetricsVisitor& visitor) const {
                 static_cast<double>(parts_->queued));
   visitor.counter("login_queue_hangups_total", "Callers that hung up before their logins began.",
                   parts_->abandoned_logins.value());
+  if (parts_->trunks.is_listening()) parts_->trunks.report(visitor);
+  const std::scoped_lock lock(parts_->term_mutex);
+  if (parts_->term && parts_->term->of_gateways) parts_->term->of_gateways->outcomes.report(visitor);
 }
 
 std::string Server::trouble() const {

@@ -15,6 +15,10 @@
 #include "io/environment.h"
 #include "pgwire/wire/options.h"
 
+namespace spillway::io {
+class ChannelServer;
+}
+
 namespace spillway::sql {
 class Engine;
 }
@@ -26,8 +30,14 @@ class Server {
   static Result<std::unique_ptr<Server>> start(io::Environment& environment, ServerOptions options);
   ~Server();  // Stands by first.
 
+  // Takes clients from gateways too, in every later term. Stop `channels` before this is destroyed.
+  void serve_gateways(io::ChannelServer& channels);
+
   // Lets clients in. `engine` must live until stand_by() has returned.
   void lead(sql::Engine& engine);
+  // Before a planned stand_by(). The clients of gateways begin no more transactions, and it waits a second at most
+  // for those that are open (N16). It may be called beside the other methods.
+  void drain_gateways();
   // Turns new clients away and tells every session to end, rolling back what is open. Then it calls
   // `before_waiting`, and returns when no session uses the engine any more.
   void stand_by(const std::function<void()>& before_waiting = {});

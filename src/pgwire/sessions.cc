@@ -9,13 +9,22 @@ namespace spillway::pgwire {
 
 constexpr size_t reserved_places = 3;
 
-std::optional<CancelKey> Sessions::enter(const sql::User& user) {
+std::optional<CancelKey> Sessions::enter_through_gateway(const sql::User& user, Epoch epoch) {
+  constexpr int32_t ids_of_an_epoch = 1 << 23;
+  const auto first =
+      direct_ids.first + direct_ids.size + static_cast<int32_t>(raw(epoch) % 128) * ids_of_an_epoch;
+  return enter(user, {first, ids_of_an_epoch}, std::nullopt);
+}
+
+std::optional<CancelKey> Sessions::enter(const sql::User& user, IdRange ids,
+                                         std::optional<CancelKey> earlier) {
   const ChargedTo nobody(nullptr);  // The tables belong to all.
   const size_t reserved =
       user.access == sql::Access::administrator ? 0 : std::min(reserved_places, limit_ / 2);
   const auto secret = load<int32_t>(io::secret_random_bytes(sizeof(int32_t)).data());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() + reserved >= limit_) return std::nullopt;
+  if (earlier && entries_.contains(earlier->backend_id)) return std::nullopt;
   if (!user.is_administrator()) {
     size_t& own = places_of_users_[user.name];
     if (user.access == sql::Access::read_only && own >= limit_ - reserved - entries_.size())
@@ -23,10 +32,11 @@ std::optional<CancelKey> Sessions::enter(const sql::User& user) {
     if (user.connection_limit >= 0 && std::cmp_greater_equal(own, user.connection_limit)) return std::nullopt;
     ++own;
   }
+  CancelKey key = earlier.value_or(CancelKey{.secret = secret});
   do {
-    last_id_ = last_id_ % INT32_MAX + 1;
-  } while (!entries_.try_emplace(last_id_, Entry{.secret = secret}).second);
-  return CancelKey{last_id_, secret};
+    if (!earlier) key.backend_id = ids.first + static_cast<int32_t>(ids_given_++ % ids.size);
+  } while (!entries_.try_emplace(key.backend_id, Entry{.secret = key.secret}).second);
+  return key;
 }
 
 void Sessions::leave(CancelKey key, const sql::User& user) {

@@ -17,7 +17,12 @@ class Sessions {
   // Takes a place, if one is free, until leave(). The last few are the administrator's, who must be
   // able to get in and drop whoever has taken the others. A read-only user may have half of the places that
   // other users leave, so that no report can keep the ledger out.
-  std::optional<CancelKey> enter(const sql::User& user);
+  std::optional<CancelKey> enter(const sql::User& user) { return enter(user, direct_ids, std::nullopt); }
+  // For a client of a gateway. It keeps its id under later primaries, so that must be one which they do not give
+  // out, and has a part of the epoch.
+  std::optional<CancelKey> enter_through_gateway(const sql::User& user, Epoch epoch);
+  // Under the key that it has had. It also fails if the id is taken, which needs 128 epochs in between.
+  std::optional<CancelKey> enter_again(const sql::User& user, CancelKey key) { return enter(user, {}, key); }
   void leave(CancelKey key, const sql::User& user);
   void route_cancels(CancelKey key, Connection& connection);
 
@@ -32,11 +37,19 @@ class Sessions {
     Connection* connection = nullptr;
   };
 
+  struct IdRange {
+    int32_t first;
+    int32_t size;
+  };
+  static constexpr IdRange direct_ids{1, (1 << 30) - 1};
+
+  std::optional<CancelKey> enter(const sql::User& user, IdRange ids, std::optional<CancelKey> earlier);
+
   const size_t limit_;
   mutable std::mutex mutex_;
   sql::HashMap<int32_t, Entry> entries_;
   sql::HashMap<std::string, size_t> places_of_users_;
-  int32_t last_id_ = 0;
+  uint64_t ids_given_ = 0;
 };
 
 }  // namespace spillway::pgwire

@@ -74,6 +74,7 @@ class DatabaseRole final : public Role {
       sql::Engine& engine = primary_->engine();
       primary_->run_while_leading([&] { answer_barriers(channel, ++barrier_channels_, engine); });
     });
+    clients_->serve_gateways(*control_);
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
     if (settings.adopts_users) tasks_.spawn([this] { await_word_to_adopt_users(); });
     tasks_.spawn([this] { watch_for_returns(); }, io::StackSize::large);
@@ -370,6 +371,7 @@ class DatabaseRole final : public Role {
   }
 
   Result<std::string> step_down_for(const NodeRecord& successor, io::Channel& channel) {
+    clients_->drain_gateways();
     io::TaskGroup standing_back(environment_);
     election_.stand_back_for(successor.name, standing_back);
     if (term_ != nullptr) term_->cancel();

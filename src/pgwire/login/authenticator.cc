@@ -36,7 +36,8 @@ std::optional<sql::PasswordVerifier> valid_password_of(const std::optional<sql::
 }  // namespace
 
 Authenticator::Authenticator(const ServerOptions& options)
-    : demands_tls_(!options.allows_plain_text && !options.listen.is_loopback()),
+    : allows_plain_text_(options.allows_plain_text),
+      listens_on_loopback_(options.listen.is_loopback()),
       decoy_secret_(options.decoy_secret.empty() ? io::secret_random_bytes(sizeof(io::Digest))
                                                  : options.decoy_secret) {
   if (options.password.empty()) return;
@@ -49,7 +50,13 @@ Authenticator::Authenticator(const ServerOptions& options)
 
 sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, const std::string& name,
                                          io::Deadline deadline, sql::User& user) {
-  if (demands_tls_ && !link.is_encrypted() && !link.socket().peer().is_loopback()) {
+  const GatewayLeg* const leg = link.gateway_leg();
+  if (!administrator_password_ && leg != nullptr && !leg->is_local) {
+    return failure(sqlstate::invalid_authorization_specification,
+                   "this server has no password, so it lets in no client of another machine");
+  }
+  const bool demands_tls = !allows_plain_text_ && (leg != nullptr || !listens_on_loopback_);
+  if (demands_tls && link.is_exposed()) {
     if (wrong_passwords_.take(link.socket().peer().host, name)) {
       return failure(sqlstate::invalid_password,
                      R"(password authentication failed for user "{}" over TLS, and this server requires TLS)",
@@ -84,7 +91,7 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
                    "too many wrong passwords from this address; try again later");
   if (!signature.ok()) {
     // Only after its turn, or a guesser could learn the outcome sooner on another connection (GL1).
-    if (demands_tls_) wrong_passwords_.add(link.socket().peer().host, name);
+    if (demands_tls) wrong_passwords_.add(link.socket().peer().host, name);
     return failure(sqlstate::invalid_password, R"(password authentication failed for user "{}")", name);
   }
   link.replies().authentication(Authentication::sasl_final, *signature);
@@ -106,8 +113,7 @@ sql::PasswordVerifier Authenticator::decoy_for(std::string_view name) const {
 Result<std::string> Authenticator::demand_proof(Link& link, std::string_view name,
                                                 const sql::PasswordVerifier& verifier,
                                                 io::Deadline deadline) const {
-  ScramExchange exchange(verifier, io::certificate_hash(link.socket()),
-                         to_hex(io::secret_random_bytes(nonce_bytes)));
+  ScramExchange exchange(verifier, link.certificate_hash(), to_hex(io::secret_random_bytes(nonce_bytes)));
   if (name == sql::administrator_name && quick_administrator_password_) {
     exchange.offer_to_libpq(*quick_administrator_password_);
   }

@@ -31,7 +31,8 @@ class Authenticator {
   Result<std::string> demand_proof(Link& link, std::string_view name, const sql::PasswordVerifier& verifier,
                                    io::Deadline deadline) const;
 
-  bool demands_tls_;
+  bool allows_plain_text_;
+  bool listens_on_loopback_;
   std::optional<sql::PasswordVerifier> administrator_password_;  // Absent if none is configured.
   std::optional<sql::PasswordVerifier> quick_administrator_password_;
   std::string decoy_secret_;

@@ -31,14 +31,22 @@ Connection::Connection(Transport& transport, AcknowledgementQueue& acknowledgeme
 }
 
 void Connection::greet() {
-  responder_.reply(sql::Dependency::log).cancel_key(key_);
-  responder_.send_ready();
+  if (!resumed_) responder_.reply(sql::Dependency::log).cancel_key(key_);
+  if (!resumed_ || resumed_->owes_ready) responder_.send_ready();
+  skipping_to_sync_ = resumed_ && resumed_->skips_to_sync;
+  if (resumed_ && resumed_->has_lost_transaction)
+    skip_to_sync(std::make_unique<sql::SqlError>(sql::lost_transaction_error()));
+  transport_.note_progress();
 }
 
 void Connection::note_arrival() {
   responder_.deferred().set_awaits_client(false);
   prefetcher_.note_arrival();
   session_.note_arrival();
+  if (resumed_ && !transport_.inbox().unread().empty()) [[unlikely]] {
+    if (resumed_->is_cancelled) session_.cancel();
+    resumed_.reset();
+  }
 }
 
 bool Connection::serve_request() {
@@ -93,6 +101,7 @@ void Connection::await_client() {
     return !session_.has_unconfirmed_commit() || patience().count() != 0 || session_.is_listening();
   };
   if (deferred.has_backlog() || (!deferred.empty() && must_wait())) send_answers();
+  transport_.note_progress();
   session_.await_client();
   deferred.empty() ? session_.show_idle() : session_.activity().show_wait(sql::WaitEvent::log);
 }
@@ -187,6 +196,7 @@ bool Connection::handle(const Message& message) {
     skip_to_sync(std::move(failed));
     return false;
   }
+  if (!is_simple) transport_.note_progress();
   if (message.type == 'Q') simple_query(message.body);
   if (message.type == 'F')
     finish_request(failure(sqlstate::feature_not_supported, "the function call protocol is not supported"));
@@ -196,6 +206,7 @@ bool Connection::handle(const Message& message) {
 void Connection::skip_to_sync(sql::Failure failed) {
   skipping_to_sync_ = true;
   responder_.send_error(std::move(failed));
+  transport_.note_progress();
 }
 
 sql::Failure Connection::step_of_extended_query(const Message& message) {
@@ -252,6 +263,7 @@ void Connection::finish_request(sql::Failure failed) {
   transport_.inbox().shrink(/*has_many_in_flight=*/has_deferred_answers());
   is_amid_request_ = false;
   responder_.end_request();
+  transport_.note_progress();
   if (responder_.deferred().is_full()) send_answers();
   if (!transport_.inbox().unread().empty() && !session_.is_in_transaction()) io::UnitOfWork::pause_point();
 }

@@ -24,6 +24,20 @@ class Connection {
   sql::Session& session() { return session_; }
   const sql::Settings& settings() const { return settings_; }
 
+  // For a Transport::Observer.
+  Prepared& prepared() { return prepared_; }
+  Bytes deferred_replies() const { return responder_.deferred().replies(); }
+  bool is_skipping_to_sync() const { return skipping_to_sync_; }
+
+  // Before greet(), for a client whose session was on another connection until now.
+  struct Resumed {
+    bool skips_to_sync = false;
+    bool owes_ready = false;
+    bool has_lost_transaction = false;  // An implicit one.
+    bool is_cancelled = false;          // Its next request.
+  };
+  void resume(Resumed how) { resumed_ = how; }
+
   // Ends the login.
   void greet();
   // Call it whenever the transport has received something.
@@ -75,6 +89,7 @@ class Connection {
   bool is_amid_request_ = false;  // Some of its messages have been handled.
   bool skipping_to_sync_ = false;
   bool has_left_ = false;
+  std::optional<Resumed> resumed_;
   std::string query_text_;
 };
 

@@ -37,6 +37,7 @@ class DeferredAnswers {
 
   // Takes the transport's replies, which end with a ReadyForQuery.
   void add(sql::Dependency dependency, bool reports_settings);
+  Bytes replies() const { return replies_.bytes(); }
   bool empty() const { return requests_.empty(); }
   bool has_backlog() const { return transport_.has_backlog(); }
   bool is_full() const;  // DA4.

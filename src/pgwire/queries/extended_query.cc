@@ -108,7 +108,8 @@ sql::Failure ExtendedQuery::find_statement(std::string_view name,
                                            const std::shared_ptr<sql::Statement>*& statement) {
   statement = prepared_.statement(name);
   if (statement != nullptr) return nullptr;
-  const sql::StatementDefinition* const definition = prepared_.definition(name);
+  const sql::StatementDefinition* const definition =
+      name.empty() ? prepared_.unnamed().get() : prepared_.definition(name);
   if (definition == nullptr) return no_such_statement(name);
   std::shared_ptr<sql::Statement> fresh;
   if (sql::Failure failed = session_.prepare(*definition, fresh)) return failed;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/preload.h"
+#include "base/units.h"
 
 namespace spillway::pgwire {
 
@@ -36,6 +37,16 @@ const sql::StatementDefinition* Prepared::definition(std::string_view name) cons
   return found == nullptr ? nullptr : found->get();
 }
 
+const std::shared_ptr<const sql::StatementDefinition>& Prepared::unnamed() {
+  constexpr size_t longest_text_bytes = 64 * KiB;
+  if (std::exchange(has_new_unnamed_, false)) {
+    const auto found = statements_.find(std::string_view());
+    if (found != statements_.end() && found->second->text().size() <= longest_text_bytes)
+      unnamed_ = found->second->definition();
+  }
+  return unnamed_;
+}
+
 void Prepared::cache(std::string_view name, std::shared_ptr<sql::Statement> statement) {
   ++version_;
   statements_.insert_or_assign(std::string(name), std::move(statement));
@@ -47,13 +58,17 @@ void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Stateme
     profiles_.change(
         [&](sql::SessionProfile& next) { next.parsed.set(sql::SharedName(name), statement->definition()); });
   }
+  has_new_unnamed_ |= name.empty();
   cache(name, std::move(statement));
 }
 
 bool Prepared::remove(std::string_view name) {
   ++version_;
   const bool was_cached = statements_.erase(name) > 0;
-  if (name.empty()) return was_cached;
+  if (name.empty()) {
+    unnamed_.reset();
+    return was_cached;
+  }
   std::erase(unannounced_, name);
   if (!named().contains(name)) return false;
   profiles_.change([&](sql::SessionProfile& next) { next.parsed.erase(name); });

@@ -37,11 +37,18 @@ class Prepared {
 
   // Null if there is none, or if it must be prepared again from its definition.
   const std::shared_ptr<sql::Statement>* statement(std::string_view name) const;
-  // Null unless the name is taken.
+  // Null unless the name is taken. The empty one never is.
   const sql::StatementDefinition* definition(std::string_view name) const;
   // It changes whenever a statement is replaced or goes.
   uint64_t version() const { return version_; }
   void cache(std::string_view name, std::shared_ptr<sql::Statement> statement);
+
+  // The unnamed statement is not in the profile. This is null if there is none, or if it is long.
+  const std::shared_ptr<const sql::StatementDefinition>& unnamed();
+  // It is prepared when it is next used.
+  void restore_unnamed(std::shared_ptr<const sql::StatementDefinition> definition) {
+    unnamed_ = std::move(definition);
+  }
 
   // For Parse and Close. A Parse closes its name first.
   void close_statement(std::string_view name);
@@ -95,6 +102,8 @@ class Prepared {
   mutable std::array<Place, 8> recent_places_;
   mutable size_t places_noted_ = 0;
   ByName<std::shared_ptr<sql::Statement>> statements_;
+  std::shared_ptr<const sql::StatementDefinition> unnamed_;  // Only once it has been asked for.
+  bool has_new_unnamed_ = false;
   ByName<std::unique_ptr<BoundPortal>> portals_;
   std::unique_ptr<BoundPortal> unnamed_portal_;  // It stays, so that its buffers are used again.
   bool has_used_unnamed_portal_ = false;         // Since it was last closed. Otherwise it is left to go cold.

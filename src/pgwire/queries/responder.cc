@@ -61,6 +61,7 @@ sql::Failure Responder::confirm() {
   if (sql::Failure refusal = confirm_deferred()) return refusal;
   last_completion_.reset();
   refusal_ = session_->confirm(std::exchange(dependency_, Dependency::none));
+  if (refusal_) transport_.note_failure(*refusal_);
   return refusal_ ? drop_replies() : nullptr;
 }
 
@@ -69,6 +70,7 @@ sql::Failure Responder::confirm_deferred() {
   if (deferred_.empty()) return nullptr;
   refusal_ = deferred_.confirm_all();
   if (!refusal_) return nullptr;
+  transport_.note_failure(*refusal_);
   if (io::is_cancelled()) end(link_failure(Status(Code::cancelled, "")));
   if (leaves_commit_in_doubt(*refusal_) || ends_session(*refusal_))
     end(std::make_unique<sql::SqlError>(*refusal_));
@@ -241,6 +243,7 @@ void Responder::end(sql::Failure reason) {
 void Responder::send_farewell() {
   if (is_amid_message_) return;
   (replies_.bytes().empty() ? confirm_deferred() : confirm()).reset();
+  transport_.note_failure(*farewell_);
   reply(Dependency::none).report(Severity::fatal, *farewell_, settings_.client_encoding());
   transport_.send_replies().ignore();
 }

@@ -85,10 +85,11 @@ struct Resume {
   uint64_t cancelled = 0;   // The client has asked to cancel what it had sent before this offset.
   bool is_copying = false;  // A CopyInResponse, CopyOutResponse or CopyBothResponse has come since that Mark.
   uint64_t reply_limit = 0;  // As in Credit.
+  bool is_idle = false;      // No byte from `answered` on has been sent to any primary.
 
   static auto fields(auto& f) {
     return std::tie(f.stream, f.state, f.mark, f.answered, f.marked, f.received, f.kept_from, f.cancelled,
-                    f.is_copying, f.reply_limit);
+                    f.is_copying, f.reply_limit, f.is_idle);
   }
 };
 

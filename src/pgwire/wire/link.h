@@ -1,4 +1,5 @@
-// Link is the Transport of a client that has a socket of its own, in plain text or over TLS.
+// Link is the Transport of a client that has a socket of its own, in plain text or over TLS. That may be a stream
+// on a gateway's trunk.
 #pragma once
 
 #include <memory>
@@ -11,6 +12,13 @@
 #include "pgwire/wire/transport.h"
 
 namespace spillway::pgwire {
+
+// What a gateway says of its connection to a client.
+struct GatewayLeg {
+  bool is_local = false;  // The client is on the gateway's machine.
+  bool is_encrypted = false;
+  std::string certificate_hash;
+};
 
 class Link final : public Transport {
  public:
@@ -30,7 +38,19 @@ class Link final : public Transport {
   void stop_listening() override { socket_->stop_reading(); }
   void hang_up() override { socket_->shutdown(); }
 
+  // Null for a client that has come directly. It must outlive the link.
+  const GatewayLeg* gateway_leg() const { return gateway_leg_; }
+  void set_gateway_leg(const GatewayLeg& leg) { gateway_leg_ = &leg; }
+
   bool is_encrypted() const { return is_encrypted_; }
+  // Whether others could read what the client sends.
+  bool is_exposed() const {
+    return gateway_leg_ != nullptr ? !gateway_leg_->is_encrypted && !gateway_leg_->is_local
+                                   : !is_encrypted_ && !address().is_loopback();
+  }
+  std::string certificate_hash() const {
+    return gateway_leg_ != nullptr ? gateway_leg_->certificate_hash : io::certificate_hash(*socket_);
+  }
   // What the heap does not see of it.
   size_t unseen_bytes() const {
     return is_encrypted_ ? tls_socket_bytes + io::bytes_kept_by_openssl(*socket_) : 0;
@@ -86,6 +106,7 @@ class Link final : public Transport {
 
   io::WorkerSet& workers_;
   std::unique_ptr<io::Socket> socket_;
+  const GatewayLeg* gateway_leg_ = nullptr;
   bool is_encrypted_ = false;
   const ServerOptions& options_;
   Status write_failure_;

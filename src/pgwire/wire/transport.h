@@ -15,10 +15,31 @@ namespace spillway::pgwire {
 
 class Transport : public sql::Peer {
  public:
+  // Follows the session for a transport that can carry it elsewhere.
+  class Observer {
+   public:
+    // The connection is between two messages. No call may be left out after replies that end a request or a
+    // Flush, and the task must not suspend between sending those and the call.
+    virtual void note_progress() = 0;
+    // Replies that have not left are about to be dropped for this failure, or it is the farewell.
+    virtual void note_failure(const sql::SqlError& failure) = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
   Transport(MemoryBudget& budget, io::Duration stall_timeout) : inbox_(budget, stall_timeout) {}
 
   Inbox& inbox() { return inbox_; }
   Replies& replies() { return replies_; }
+
+  void set_observer(Observer* observer) { observer_ = observer; }
+  void note_progress() {
+    if (observer_ != nullptr) observer_->note_progress();
+  }
+  void note_failure(const sql::SqlError& failure) {
+    if (observer_ != nullptr) observer_->note_failure(failure);
+  }
 
   // Waits until the inbox has a message. Only after timed_out may it be called again.
   virtual Status receive(io::Deadline deadline) = 0;
@@ -39,6 +60,7 @@ class Transport : public sql::Peer {
   virtual bool is_broken() const = 0;
 
  private:
+  Observer* observer_ = nullptr;
   Inbox inbox_;
   Replies replies_;
 };

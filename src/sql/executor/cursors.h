@@ -2,6 +2,7 @@
 // whose transaction has committed.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -51,6 +52,9 @@ class Cursors {
   Mark hidden() const { return hidden_; }
   void hide_up_to(Mark mark) { hidden_ = mark; }
 
+  bool has_held() const {
+    return std::ranges::any_of(open_, [](const Open& cursor) { return cursor.held != nullptr; });
+  }
   bool any_reads(TreeId table) const;
 
  private:

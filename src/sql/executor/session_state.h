@@ -41,6 +41,9 @@ class SessionState final : public FunctionHost {
   // What has arrived got no turn within queue_timeout. It stays `untold` until a statement has failed for that.
   enum class QueueRefusal : uint8_t { none, untold, told };
   QueueRefusal queue_refusal = QueueRefusal::none;
+  // Of the running statement. An Execute has only one.
+  enum class Place : uint8_t { alone, amid_query, last_of_query };
+  Place place_in_message = Place::alone;
   void fail_if_cancelled() const;
   // Starts the timer, notes the time, and begins a transaction unless one is open. It fails if the client's
   // request has been cancelled, also between two of its statements or messages. The statements of one message

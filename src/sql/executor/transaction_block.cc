@@ -1,5 +1,7 @@
 #include "sql/executor/transaction_block.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -56,9 +58,12 @@ void TransactionBlock::make_implicit_block() {
   if (state_ == State::implicit) state_ = State::implicit_block;
 }
 
-void TransactionBlock::commit() {
+void TransactionBlock::commit_with(const CommitAnswer* answer) {
   CHECK(!is_refused_);  // B4.
   if (sharing_ || captured_ || torn_call_) prepare_commit();
+  // Only now, since deferred triggers may have other effects.
+  answer_of_commit_ = answer;
+  const absl::Cleanup forget_answer = [this] { answer_of_commit_ = nullptr; };
   // A commit that has happened must not be reported as cancelled.
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
@@ -146,6 +151,19 @@ void TransactionBlock::abort() {
   marks_.clear();
   portals_.end_all();
   fail();
+}
+
+void TransactionBlock::lose(Loss loss) {
+  make_explicit();
+  abort();
+  loss_ = loss;
+}
+
+void TransactionBlock::tell_of_loss(SqlError& error) {
+  if (loss_ == Loss::none || error.state == sqlstate::admin_shutdown) return;
+  if (std::exchange(loss_, Loss::told) == Loss::untold ||
+      error.state == sqlstate::invalid_savepoint_specification)
+    error = lost_transaction_error();
 }
 
 void TransactionBlock::savepoint(std::string_view name) {
@@ -298,6 +316,7 @@ void TransactionBlock::undo_all() {
 // The parts have ended.
 void TransactionBlock::end() {
   state_ = State::none;
+  loss_ = Loss::none;
   has_queried_ = has_had_savepoints_ = has_lost_savepoints_ = false;
   marks_.clear();
   catalog_.forget_snapshot();

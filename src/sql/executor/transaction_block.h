@@ -28,6 +28,7 @@
 #include "sql/executor/trigger_queue.h"
 #include "sql/settings/settings.h"
 #include "sql/state/advisory_holds.h"
+#include "sql/state/client.h"
 #include "sql/state/exported_snapshots.h"
 #include "sql/state/notifications.h"
 #include "sql/state/transaction_effects.h"
@@ -135,7 +136,10 @@ class TransactionBlock {
   void begin(int64_t now);
   void make_implicit_block();
   void make_explicit() { state_ = State::explicit_block; }
-  void commit();
+  void commit() { commit_with(nullptr); }
+  // For a commit after which the client's message has nothing left to do but give that answer.
+  void commit(const CommitAnswer& answer) { commit_with(&answer); }
+  const CommitAnswer* answer_of_commit() const { return answer_of_commit_; }
   // It runs before each later commit, once no query is open. If it fails, the transaction is rolled back.
   void set_last_step(std::function<void()> step) { sharing().last_step = std::move(step); }
   void commit_if_implicit() {
@@ -145,6 +149,12 @@ class TransactionBlock {
   void fail();
   // Fails it for good: no savepoint is left to roll back to.
   void abort();
+  // Makes it stand for a block that was open in a session which is gone. The first error in it is 40001, and so
+  // are those of COMMIT and ROLLBACK TO.
+  enum class Loss : uint8_t { none, untold, told };
+  void lose(Loss loss);
+  Loss loss() const { return loss_; }
+  void tell_of_loss(SqlError& error);
   void note_refusal() { is_refused_ = true; }  // B4.
   bool is_refused() const { return is_refused_; }
   // A DISCARD ALL is unanswered until its reply may leave.
@@ -183,6 +193,7 @@ class TransactionBlock {
   SealedChanges& sealed_changes() { return sealed_changes_; }
   // Once its commits are confirmed, and before the client hears of them (SE5 in seal.h).
   Status note_confirmed();
+  bool awaits_witnesses() const { return awaits_witnesses_; }
   // Whether that has anything to do.
   bool awaits_confirmation() const {
     return awaits_witnesses_ || has_unconfirmed_channel_change_ ||
@@ -252,6 +263,7 @@ class TransactionBlock {
     return *sharing_;
   }
   void add_mark(std::string_view name);
+  void commit_with(const CommitAnswer* answer);
   void prepare_commit();
 
   using OnPlaced = std::function<void(LogPosition)>;
@@ -277,8 +289,10 @@ class TransactionBlock {
   std::unique_ptr<SqlError> torn_call_;        // No savepoint is younger, so any rollback undoes the call.
   SnapshotExports exports_;
   const Use* innermost_use_ = nullptr;
+  const CommitAnswer* answer_of_commit_ = nullptr;
 
   State state_ = State::none;
+  Loss loss_ = Loss::none;
   bool has_queried_ = false;
   bool has_ended_a_step_ = false;
   bool wants_no_block_ = false;

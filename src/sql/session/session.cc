@@ -97,6 +97,7 @@ Failure Session::guarded(Action action) {
   }
   if (failure->state == sqlstate::query_canceled && state_->activity.is_terminated())
     *failure = state_->activity.termination_error();
+  state_->block.tell_of_loss(*failure);
   state_->audit_refusal(*failure);
   fail();
   end_request();
@@ -145,6 +146,7 @@ Failure Session::query(std::string_view text) {
   Failure failure = guarded([&] {
     if (!replication_ || !replication_->try_run(text)) simple_query_->run(text);
   });
+  state_->place_in_message = SessionState::Place::alone;
   state_->activity.set_statement({});
   statements_.forget_newest();
   end_request();
@@ -312,7 +314,7 @@ Failure Session::sync() {
   if (!state_->block.is_open() || state_->block.is_explicit()) return nullptr;
   return guarded([&] {
     state_->start_timer();
-    state_->block.commit();
+    state_->block.commit({.ends_request = true});
   });
 }
 

@@ -200,6 +200,8 @@ class Session {
   void close_cursor(std::string_view name);
 
  private:
+  friend class Resumption;
+
   template <typename Action>
   Failure guarded(Action action);
   Failure prepare_with(std::string_view text, bool has_parameter_types,

@@ -97,6 +97,8 @@ void SimpleQuery::run_statement(std::string_view text, size_t index) {
   const MemoryWaiver waiver(session_, MemoryWaiver::is_for(text));
   session_.activity.set_statement(text);
   session_.begin_statement(text, index == 0 ? SessionState::Message::next : SessionState::Message::same);
+  const bool is_last = index + 1 >= pieces_.size();
+  session_.place_in_message = is_last ? SessionState::Place::last_of_query : SessionState::Place::amid_query;
   if (pieces_.size() > 1) session_.block.make_implicit_block();
   const Plan& plan = session_.plan_and_lock([&]() -> const Plan& { return plan_with_literals(text); });
 
@@ -106,7 +108,8 @@ void SimpleQuery::run_statement(std::string_view text, size_t index) {
   // Were the room for its completion refused, the client would take a commit for a failure.
   const auto refusal = MemoryRefusal::forbidden();
   // An error in the commit takes the place of the last statement's completion.
-  if (index + 1 >= pieces_.size()) session_.block.commit_if_implicit();
+  if (is_last && session_.block.is_open() && !session_.block.is_explicit())
+    session_.block.commit({completion, /*ends_request=*/true});
   session_.activity.end_statement(plan.fingerprint, completion.rows.value_or(0));
   client.complete(completion);
 }

@@ -190,7 +190,7 @@ std::optional<std::string_view> Settings::latest(const Assignments& list, const 
 }
 
 bool Settings::keep_changes() {
-  const bool has_lasting_change = !std::ranges::all_of(changes_, &Assignment::local);
+  const bool lasts = has_lasting_change();
   for (Assignment& change : changes_) {
     if (change.local) continue;
     std::erase_if(committed_, [&](const Assignment& old) { return old.parameter == change.parameter; });
@@ -198,7 +198,7 @@ bool Settings::keep_changes() {
   }
   changes_.clear();
   refresh();
-  return has_lasting_change;
+  return lasts;
 }
 
 void Settings::rollback_to(Mark mark) {

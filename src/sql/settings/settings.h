@@ -4,6 +4,7 @@
 //   G3. Reading a typed value, and ending a transaction that changed nothing, cost next to nothing.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -97,7 +98,8 @@ class Settings {
   void set_server_defaults(const SettingDefaults& defaults);
   void set_user_defaults(const SettingDefaults& defaults);
 
-  // True if some change outlasts the transaction.
+  // Whether some change outlasts the transaction. commit() tells that too.
+  bool has_lasting_change() const { return !std::ranges::all_of(changes_, &Assignment::local); }
   bool commit() { return !changes_.empty() && keep_changes(); }
   void rollback() { rollback_to(Mark{0}); }
   Mark mark() const { return Mark{changes_.size()}; }

@@ -60,6 +60,19 @@ struct Completion {
   Dependency dependency = Dependency::log;
 };
 
+// What the client hears of a commit that succeeds, after the replies that it has had.
+struct CommitAnswer {
+  std::optional<Completion> completion = {};
+  bool ends_request = false;
+};
+
+inline SqlError lost_transaction_error() {
+  SqlError error(sqlstate::serialization_failure,
+                 "the transaction was rolled back, since its session was lost");
+  error.hint = "The primary has changed, or the gateway's link to it broke. Run the transaction again.";
+  return error;
+}
+
 enum class NoticeLevel : uint8_t { notice, warning, info };
 
 class RowSink {

@@ -9,6 +9,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <map>
@@ -92,6 +93,9 @@ class Notifier {
   void request(Verb verb, std::string_view channel, std::string_view payload = {});
   size_t requests() const { return requests_.size(); }
   bool has_notifications() const { return !distinct_.empty(); }
+  bool has_request_to_listen() const {
+    return std::ranges::count(requests_, Verb::listen, &Request::verb) > 0;
+  }
   using Mark = size_t;
   Mark mark() const { return requests(); }
   void roll_back_to(Mark count);

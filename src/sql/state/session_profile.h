@@ -37,6 +37,7 @@ class SharedName {
  public:
   explicit SharedName(std::string_view name) : name_(std::make_shared<const std::string>(name)) {}
 
+  std::string_view view() const { return *name_; }
   bool operator==(std::string_view other) const { return *name_ == other; }
   bool operator==(const SharedName& other) const { return *name_ == *other.name_; }
   auto operator<=>(std::string_view other) const { return std::string_view(*name_) <=> other; }

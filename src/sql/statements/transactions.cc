@@ -37,10 +37,10 @@ class EndTransaction final : public Command {
       session.notice(NoticeLevel::warning, sqlstate::no_active_sql_transaction,
                      "there is no transaction in progress");
     }
-    if (!chains_) return end(session.block);
+    if (!chains_) return end(session);
 
     const TransactionOptions options = session.block.options_to_chain(commits_);
-    const Completion completion = end(session.block);
+    const Completion completion = end(session);
     // From here on an error would be taken for that of the commit. The next statement notices what has come.
     const auto finish = io::InterruptScope::uninterruptible();
     const auto refusal = MemoryRefusal::forbidden();
@@ -58,13 +58,20 @@ class EndTransaction final : public Command {
     return isolation == Isolation::snapshot ? "repeatable read" : "read committed";
   }
 
-  Completion end(TransactionBlock& block) const {
+  Completion end(SessionState& session) const {
+    using Place = SessionState::Place;
+    TransactionBlock& block = session.block;
     if (commits_ && !block.has_failed()) {
-      block.commit();
-      return {"COMMIT"};
+      const Completion completion{"COMMIT"};
+      const Place place = session.place_in_message;
+      chains_ || place == Place::amid_query ? block.commit()
+                                            : block.commit({completion, place == Place::last_of_query});
+      return completion;
     }
     const bool must_say_so = commits_ && block.has_lost_savepoints();
+    const bool was_lost = commits_ && block.loss() != TransactionBlock::Loss::none;
     block.rollback();
+    if (was_lost) throw lost_transaction_error();
     if (must_say_so) {
       fail(sqlstate::insufficient_resources,
            "the transaction was rolled back, since an earlier refusal had taken its savepoints");

@@ -18,8 +18,7 @@ class PersistentMap {
 
   // Null if there is none. The result lasts until this copy changes.
   const Mapped* find(const auto& key) const {
-    const Node* node = root_.get();
-    while (node != nullptr && key != node->key) node = (key < node->key ? node->left : node->right).get();
+    const Node* const node = find_node(key);
     return node == nullptr ? nullptr : &node->mapped;
   }
   bool contains(const auto& key) const { return find(key) != nullptr; }
@@ -35,6 +34,18 @@ class PersistentMap {
     --size_;
   }
 
+  // Calls visit(key, before, now) for each key whose value differs, with null for one that is absent. It skips what
+  // the two share, so a few changes cost little.
+  void for_each_difference(const PersistentMap& earlier, auto&& visit) const {
+    earlier.for_each_stranger(root_.get(), [&](const Node& now, const Node* before) {
+      if (before == nullptr || before->mapped != now.mapped)
+        visit(now.key, before ? &before->mapped : nullptr, &now.mapped);
+    });
+    for_each_stranger(earlier.root_.get(), [&](const Node& before, const Node* now) {
+      if (now == nullptr) visit(before.key, &before.mapped, static_cast<const Mapped*>(nullptr));
+    });
+  }
+
  private:
   struct Node;
   using Tree = std::shared_ptr<const Node>;
@@ -46,6 +57,21 @@ class PersistentMap {
     Tree right;
     int height;
   };
+
+  const Node* find_node(const auto& key) const {
+    const Node* node = root_.get();
+    while (node != nullptr && key != node->key) node = (key < node->key ? node->left : node->right).get();
+    return node;
+  }
+
+  // For each node of that tree which is not one of this map's, with its own for the same key.
+  void for_each_stranger(const Node* node, const auto& visit) const {
+    const Node* const own = node == nullptr ? nullptr : find_node(node->key);
+    if (own == node) return;
+    visit(*node, own);
+    for_each_stranger(node->left.get(), visit);
+    for_each_stranger(node->right.get(), visit);
+  }
 
   static int height_of(const Tree& tree) { return tree ? tree->height : 0; }
 

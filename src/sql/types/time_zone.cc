@@ -177,6 +177,22 @@ std::string TimeZone::name_of_offset(int32_t seconds_east) {
   return fmt::format("<{}>{}{}", offset, seconds_east < 0 ? '+' : '-', offset.substr(1));
 }
 
+std::string TimeZone::spelling() const {
+  if (rules_) return rules_->name();
+  const auto clock = [](int32_t seconds) {
+    const int32_t length = std::abs(seconds);
+    return fmt::format("{}{}:{:02}:{:02}", seconds < 0 ? '-' : '+', length / 3600, length / 60 % 60,
+                       length % 60);
+  };
+  std::string name = "<W>" + clock(-fixed_seconds_east_);
+  if (!summer_) return name;
+  name += "<S>" + clock(-summer_->seconds_east);
+  for (const SummerRule::Change& change : {summer_->start, summer_->end})
+    name +=
+        fmt::format(",M{}.{}.{}/{}", change.month, change.week, change.weekday, clock(change.minutes * 60));
+  return name;
+}
+
 std::vector<std::string> TimeZone::all_names() {
   std::vector<std::string> names;
   for (const auto& [lowered, name] : zone_names_by_lower_case()) {

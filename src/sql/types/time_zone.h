@@ -55,6 +55,9 @@ class TimeZone {
   static std::string name_of_offset(int32_t seconds_east);  // As "<-08>+08".
   static std::vector<std::string> all_names();
 
+  // A name for which find() gives the same times, though not the same abbreviations.
+  std::string spelling() const;
+
   int32_t seconds_east_at(int64_t instant) const;
   bool is_summer_at(int64_t instant) const;
   std::string abbreviation_at(int64_t instant) const;

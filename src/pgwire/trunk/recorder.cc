@@ -1,0 +1,208 @@
+#include "pgwire/trunk/recorder.h"
+
+#include "base/memory_account.h"
+#include "pgwire/trunk/fields.h"
+#include "pgwire/trunk/outcome.h"
+#include "pgwire/trunk/summary.h"
+#include "pgwire/trunk/trunk.h"
+#include "pgwire/wire/failures.h"
+
+namespace spillway::pgwire::trunk {
+namespace {
+
+namespace sqlstate = sql::sqlstate;
+
+// The rest is for the ticket, the unnamed statement and currval.
+constexpr int64_t most_profile_bytes = max_state_bytes / 4 * 3;
+constexpr size_t most_sequences = 10'000;
+constexpr size_t most_replies_to_summarise = 12 * KiB;
+// No switchover waits for a transaction that has taken longer already.
+constexpr io::Duration long_transaction = std::chrono::seconds(5);
+
+}  // namespace
+
+Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection,
+                   const Continuation& continuation)
+    : OutcomeSource(*stream.trunk().outcomes(), raw(stream.id())),
+      stream_(stream),
+      transport_(transport),
+      connection_(connection),
+      session_(connection.session()),
+      term_(stream.trunk().term()),
+      outcomes_(stream.trunk().outcomes()),
+      id_(continuation.ticket.session),
+      gathered_(continuation.known) {
+  CHECK(!stream.is_detached());
+  Ticket ticket = continuation.ticket;
+  ticket.era = raw(era());
+  put_ticket(next_changes_, ticket, term_.signer);
+  put_timeline(next_changes_, term_.lineage);
+  std::string all;
+  state_bytes_ = put_profile(all, {}, *gathered_.profile, id_, term_.signer);
+  stream.set_owner(this);
+  if (!continuation.is_resumed)
+    stream.note_login(static_cast<uint32_t>(ticket.key.backend_id), static_cast<uint32_t>(ticket.key.secret));
+  transport.set_observer(this);
+  txn::set_outcome_source(session_.transaction(), this);
+}
+
+Recorder::~Recorder() {
+  txn::set_outcome_source(session_.transaction(), nullptr);
+  transport_.set_observer(nullptr);
+  stream_.set_owner(nullptr);
+}
+
+sql::Failure Recorder::restore(const Continuation& continuation) {
+  using enum Standing::Transaction;
+  const Standing& standing = continuation.standing;
+  if (sql::Failure failed = session_.restore(*continuation.values.profile, continuation.values.sequences))
+    return failed;
+  if (!term_.engine.may_begin_with_role_of(connection_.settings()))
+    return failure(sqlstate::admin_shutdown,
+                   "terminating connection because its user has lost the role that it had set");
+  if (standing.transaction == block || standing.transaction == failed_block) {
+    if (sql::Failure failed = session_.begin_lost_block(/*is_told=*/standing.transaction == failed_block))
+      return failed;
+  }
+  connection_.prepared().restore_unnamed(continuation.values.unnamed);
+  connection_.resume({.skips_to_sync = standing.skips_to_sync,
+                      .owes_ready = standing.owes_ready,
+                      .has_lost_transaction = standing.transaction == implicit,
+                      .is_cancelled = continuation.is_cancelled});
+  return nullptr;
+}
+
+Standing Recorder::standing() const {
+  using enum Standing::Transaction;
+  const sql::Session& session = connection_.session();
+  Standing standing{.skips_to_sync = connection_.is_skipping_to_sync(),
+                    .is_pinned = has_too_much_state_ || session_.is_pinned()};
+  if (session.status() == sql::TransactionStatus::idle) {
+    standing.transaction = session.is_in_transaction() && !session.has_only_prepared() ? implicit : none;
+  } else {
+    standing.transaction = session_.has_told_of_failure() ? failed_block : block;
+  }
+  return standing;
+}
+
+void Recorder::gather_changes() {
+  if (has_too_much_state_) return;
+  const auto refusal = MemoryRefusal::forbidden();
+  const size_t bytes_before = next_changes_.size();
+  const sql::ProfileHistory::Pointer& profile = connection_.session().profiles().shared();
+  if (profile != gathered_.profile) [[unlikely]] {
+    state_bytes_ += put_profile(next_changes_, *gathered_.profile, *profile, id_, term_.signer);
+    gathered_.profile = profile;
+    if (next_changes_.size() > bytes_before) {
+      if (!gateway_may_lack(of_profile_)) profile_changes_.clear();
+      if (profile_changes_.size() <= Outcome::max_bytes)
+        profile_changes_.append(next_changes_, bytes_before, Outcome::max_bytes + 1);
+      of_profile_.offset = Change::at_next_checkpoint;
+    }
+  }
+  if (const Definition& unnamed = connection_.prepared().unnamed(); unnamed != gathered_.unnamed) {
+    put_unnamed(next_changes_, unnamed.get(), id_, term_.signer);
+    gathered_.unnamed = unnamed;
+    of_unnamed_.offset = Change::at_next_checkpoint;
+  }
+  if (session_.update(gathered_.sequences)) {
+    put_sequences(next_changes_, gathered_.sequences);
+    of_sequences_.offset = Change::at_next_checkpoint;
+  }
+  has_too_much_state_ = state_bytes_ > most_profile_bytes || next_changes_.size() > max_state_bytes ||
+                        gathered_.sequences.current.size() > most_sequences;
+  if (has_too_much_state_) next_changes_ = {};
+}
+
+void Recorder::note_progress() {
+  if (!transport_.replies().bytes().empty() || !knows_offsets() || connection_.has_ended()) return;  // RC1.
+  gather_changes();
+  const std::tuple place(stream_.reply_offset() + connection_.deferred_replies().size(), consumed(),
+                         standing().to_byte());
+  if (place == std::exchange(last_checkpoint_, place) && next_changes_.empty()) return;
+  const auto& [replied, answered, how] = place;
+  for (Change* change : {&of_profile_, &of_unnamed_, &of_sequences_}) {
+    if (change->offset == Change::at_next_checkpoint) change->offset = replied;
+  }
+  stream_.add_checkpoint({replied, answered, how, std::exchange(next_changes_, {})});
+}
+
+void Recorder::note_failure(const sql::SqlError& failure) {
+  const auto refusal = MemoryRefusal::forbidden();
+  last_checkpoint_ = {};
+  next_changes_.insert(0, stream_.drop_checkpoints());
+  for (Change* change : {&of_profile_, &of_unnamed_, &of_sequences_}) {
+    if (gateway_may_lack(*change)) change->offset = Change::at_next_checkpoint;
+  }
+  const bool concerns_node =
+      failure.state == sqlstate::transaction_resolution_unknown || failure.state == sqlstate::admin_shutdown;
+  if (concerns_node && !failure.raised_code && !connection_.session().activity().is_terminated())
+    stream_.detach();  // RC3.
+}
+
+std::string Recorder::note_for(uint8_t standing) const {
+  return encode_fields(Note{standing, term_.durable_end()});
+}
+
+bool Recorder::is_between_transactions() const {
+  const sql::Session& session = connection_.session();
+  return (!session.is_in_transaction() || session.has_only_prepared()) &&
+         transport_.replies().bytes().empty() && !connection_.settings().takes_replication_commands();
+}
+
+bool Recorder::deserves_patience() const {
+  const std::optional<io::Instant> began = connection_.session().activity().transaction_began();
+  return !connection_.settings().takes_replication_commands() &&
+         (!began || io::now() < *began + long_transaction);
+}
+
+// A Mark that came later than the reply before it is acknowledged only by a later reply.
+bool Recorder::gateway_may_lack(Change& change) const {
+  const uint64_t acknowledged = stream_.acknowledged();
+  if (change.offset < acknowledged || (change.offset == acknowledged && changes_known_from_ == acknowledged))
+    change.offset = Change::never;
+  return change.offset != Change::never;
+}
+
+Bytes Recorder::outcome() {
+  const auto refusal = MemoryRefusal::forbidden();
+  const Outcome unknown{.session = id_, .answered = consumed()};
+  row_.clear();
+  if (!write_answer(unknown) || row_.size() > Outcome::max_bytes) {
+    row_ = {};
+    unknown.encode(row_);
+  }
+  return row_;
+}
+
+// RC2.
+bool Recorder::write_answer(Outcome outcome) {
+  const sql::CommitAnswer* const answer = session_.answer_of_commit();
+  if (answer == nullptr || !knows_offsets()) return false;
+  gather_changes();
+  if (has_too_much_state_) return false;
+
+  Replies completion;
+  if (answer->completion) completion.command_complete(*answer->completion);
+  const std::array parts = {stream_.recent_replies(), connection_.deferred_replies(),
+                            transport_.replies().bytes(), completion.bytes()};
+  size_t bytes = 0;
+  for (const Bytes part : parts) bytes += part.size();
+  if (bytes > most_replies_to_summarise) return false;
+  std::string summary;
+  for (const Bytes part : parts) put_summary(summary, part);
+
+  std::string changes = gateway_may_lack(of_profile_) ? profile_changes_ : std::string();
+  if (gateway_may_lack(of_sequences_)) put_sequences(changes, gathered_.sequences);
+
+  outcome.has_answer = true;
+  outcome.replied = stream_.reply_offset() - parts.front().size() + bytes;
+  outcome.standing = {.owes_ready = answer->ends_request, .is_pinned = session_.is_pinned_after_commit()};
+  outcome.has_lost_unnamed = gateway_may_lack(of_unnamed_);
+  outcome.summary = summary;
+  outcome.changes = changes;
+  outcome.encode(row_);
+  return true;
+}
+
+}  // namespace spillway::pgwire::trunk

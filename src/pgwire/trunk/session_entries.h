@@ -1,0 +1,62 @@
+// The entries of a SavedSession, as database nodes write and read them.
+//   EN1. What a client could not have asked for itself is signed, together with its session and its name. That
+//        leaves currval and a plain unnamed statement, which change with almost every request.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "log/protocol/lineage.h"
+#include "pgwire/trunk/saved_session.h"
+#include "pgwire/trunk/ticket.h"
+#include "sql/session/resumption.h"
+#include "sql/state/session_profile.h"
+
+namespace spillway::pgwire::trunk {
+
+using Definition = std::shared_ptr<const sql::StatementDefinition>;
+
+// How a session stands between two messages.
+struct Standing {
+  enum class Transaction : uint8_t { none, implicit, block, failed_block };
+
+  uint8_t to_byte() const;
+  static Standing from_byte(uint8_t byte);
+
+  Transaction transaction = Transaction::none;
+  bool skips_to_sync = false;
+  bool owes_ready = false;  // The ReadyForQuery for its last message.
+  bool is_pinned = false;   // It holds something that cannot move to another session.
+};
+
+// Mark::note.
+struct Note {
+  uint8_t standing = 0;
+  Lsn durable_end{};
+
+  static auto fields(auto& n) { return std::tie(n.standing, n.durable_end); }
+};
+
+struct SessionValues {
+  sql::ProfileHistory::Pointer profile = std::make_shared<const sql::SessionProfile>();
+  Definition unnamed;
+  sql::SequenceValues sequences;
+};
+
+// These append to a list of changes.
+void put_ticket(std::string& changes, const Ticket& ticket, const Signer& signer);
+void put_timeline(std::string& changes, const log::Lineage& lineage);
+void put_unnamed(std::string& changes, const sql::StatementDefinition* unnamed, SessionId session,
+                 const Signer& signer);
+void put_sequences(std::string& changes, const sql::SequenceValues& sequences);
+// Gives by how many bytes the entries grow.
+int64_t put_profile(std::string& changes, const sql::SessionProfile& before, const sql::SessionProfile& after,
+                    SessionId session, const Signer& signer);
+
+// These give nothing for what is absent, malformed or forged. The point's position is left at zero.
+std::optional<Ticket> ticket_in(const SavedSession& saved, const Signer& signer);
+std::optional<log::TimelinePoint> timeline_in(const SavedSession& saved);
+std::optional<SessionValues> values_in(const SavedSession& saved, SessionId session, const Signer& signer);
+
+}  // namespace spillway::pgwire::trunk

@@ -1,0 +1,16 @@
+#include "pgwire/trunk/term.h"
+
+#include "txn/api/database_parts.h"
+
+namespace spillway::pgwire::trunk {
+
+Term::Term(io::Environment& environment, sql::Engine& engine, const Signer& signer, Handlers handlers)
+    : engine(engine),
+      signer(signer),
+      handlers(std::move(handlers)),
+      lineage(txn::DatabaseParts::lineage_of(engine.database())),
+      outcomes(environment, engine.database()) {}
+
+Lsn Term::durable_end() const { return txn::DatabaseParts::durable_end_of(engine.database()); }
+
+}  // namespace spillway::pgwire::trunk

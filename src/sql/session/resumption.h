@@ -1,0 +1,47 @@
+// Resumption is what it takes to carry a session to another one: what it holds beside its profile, what its client
+// will hear of a commit, and the means to begin where another has left off. The session's task uses it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "sql/catalog/object.h"
+#include "sql/session/session.h"
+
+namespace spillway::sql {
+
+// For currval and lastval.
+struct SequenceValues {
+  std::map<ObjectId, int64_t> current;
+  std::optional<ObjectId> last;
+};
+
+class Resumption {
+ public:
+  explicit Resumption(Session& session) : session_(session) {}
+
+  Transaction& transaction() const;
+
+  // Whether it has session locks, temporary tables, held cursors or channels, or takes replication commands.
+  bool is_pinned() const;
+  // Whether its block has failed, and its client has had an error for that.
+  bool has_told_of_failure() const;
+  // True if that has changed them.
+  bool update(SequenceValues& values) const;
+
+  // These two are for while a commit takes its place. The first is null unless all that is left of the client's
+  // message is that answer, and the commit leaves the profile as it is.
+  const CommitAnswer* answer_of_commit() const;
+  bool is_pinned_after_commit() const;
+
+  // These two are for a new session. A failure is a reason to end it.
+  [[nodiscard]] Failure restore(const SessionProfile& profile, const SequenceValues& sequences);
+  // In place of the block that the client had open. It has failed, and whatever would go on with it gets 40001.
+  [[nodiscard]] Failure begin_lost_block(bool is_told);
+
+ private:
+  Session& session_;
+};
+
+}  // namespace spillway::sql
