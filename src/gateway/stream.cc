@@ -119,7 +119,8 @@ void Stream::resume() {
                             .kept_from = requests_.kept_from(),
                             .cancelled = cancelled_,
                             .is_copying = is_copying_,
-                            .reply_limit = reply_limit_});
+                            .reply_limit = reply_limit_,
+                            .is_idle = !requests_.has_ever_sent_from(answered_)});
   request_limit_ = 0;
   set_phase(Phase::resuming);
 }

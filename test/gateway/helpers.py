@@ -1,4 +1,5 @@
 import contextlib
+import re
 import select
 import signal
 import socket
@@ -36,6 +37,11 @@ def state_of(connection, text):
     except psycopg.Error as error:
         return error.sqlstate or "closed"
     return None
+
+
+def answer_of(raw):
+    """Without the ParameterStatus messages, which a new primary sends again."""
+    return re.sub(r"S\(.*?\) (?=[A-Z]\()", "", raw.answer())
 
 
 def await_statement(cluster, text):
@@ -92,7 +98,7 @@ class Fault:
 
     def __enter__(self):
         cluster = self._cluster
-        eventually(lambda: cluster.status()["health"] == "healthy")
+        eventually(lambda: [node["state"] for node in cluster.nodes("standby")] == ["up"])
         self._old = cluster.primary()["name"]
         if self._kind == "switchover":
             cluster.run("switchover")

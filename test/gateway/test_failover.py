@@ -13,7 +13,7 @@ import pytest
 from clients.raw import SYNC, Raw, bind, execute, frame, parse, query
 from harness import Background, eventually
 
-from .helpers import Fault, await_statement, connect_through, dsn_through, one, state_of
+from .helpers import Fault, answer_of, await_statement, connect_through, dsn_through, one, state_of
 
 pytestmark = pytest.mark.slow
 
@@ -106,7 +106,7 @@ def test_a_session_keeps_its_settings_statements_identity_and_cancel_key(cluster
             with Fault(cluster, kind):
                 assert session.execute(facts).fetchone() == before
                 assert one(session, "EXECUTE reveal") == 42
-                assert raw.send(bind("named") + execute() + bind() + execute() + SYNC).answer() == (
+                assert answer_of(raw.send(bind("named") + execute() + bind() + execute() + SYNC)) == (
                     "2 D(42) C(SELECT 1) 2 D(unnamed) C(SELECT 1) Z(I)")
         slept = pool.submit(state_of, session, "SELECT pg_sleep(600)")
         await_statement(cluster, "SELECT pg_sleep(600)")
@@ -140,13 +140,13 @@ def test_no_statement_of_a_lost_transaction_runs_outside_it(cluster, ledger):
         waiting.send(query(blocked))
         await_statement(cluster, blocked)
         with Fault(cluster, "kill"):
-            assert waiting.answer() == "E(40001) Z(E)"
-            assert going_on.send(insert).answer() == "E(40001) Z(E)"
-            assert going_on.send(insert).answer() == "E(25P02) Z(E)"
-            assert committing.send(query("COMMIT")).answer() == "E(40001) Z(I)"
-            assert rewinding.send(query("ROLLBACK TO here")).answer().endswith("Z(E)")
+            assert answer_of(waiting) == "E(40001) Z(E)"
+            assert answer_of(going_on.send(insert)) == "E(40001) Z(E)"
+            assert answer_of(going_on.send(insert)) == "E(25P02) Z(E)"
+            assert answer_of(committing.send(query("COMMIT"))) == "E(40001) Z(I)"
+            assert answer_of(rewinding.send(query("ROLLBACK TO here"))).endswith("Z(E)")
             for session in (going_on, rewinding, waiting):
-                assert session.send(query("COMMIT")).answer() == "C(ROLLBACK) Z(I)"
+                assert answer_of(session.send(query("COMMIT"))) == "C(ROLLBACK) Z(I)"
     assert cluster.sql("SELECT count(*), (SELECT sum(balance) FROM account) FROM posting") == [(0, 0)]
 
 
@@ -179,10 +179,10 @@ def test_a_user_who_was_revoked_meanwhile_is_not_resumed(cluster):
         cluster.signal("gateway-0", signal.SIGSTOP)
         try:
             with Fault(cluster, "kill"), psycopg.connect(cluster.status()["dsn"], autocommit=True) as administrator:
-                administrator.execute("ALTER ROLE leaver PASSWORD 'after'")
+                administrator.execute("ALTER ROLE leaver NOLOGIN")
         finally:
             cluster.signal("gateway-0", signal.SIGCONT)
-        assert state_of(session, "SELECT 1") is not None
+        assert state_of(session, "SELECT 1") in ("57P01", "closed")
         assert session.closed
 
 

@@ -99,7 +99,8 @@ def test_a_malformed_message_ends_its_client_alone(cluster, message):
 
 
 def test_logins_that_stall_or_fail_hold_up_nobody(cluster):
-    stalled = [call(gateway_address(cluster)) for _ in range(50)]
+    address = gateway_address(cluster)
+    stalled = [call(address) for _ in range(50)]
     for caller in stalled[::2]:
         caller.sendall(startup_packet("spillway"))
     with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
@@ -122,8 +123,10 @@ def test_a_client_that_reads_nothing_costs_little_memory_and_delays_nobody(clust
 
 
 def test_many_clients_each_get_their_own_answers(cluster):
+    dsn = dsn_through(cluster)
+
     def ask(client):
-        with connect_through(cluster) as connection:
+        with psycopg.connect(dsn, autocommit=True) as connection:
             for size in (1, 3000, 40_000, 300_000) * 3:
                 text = f"{client:04}" * size
                 assert one(connection, "SELECT %s::text", (text,)) == text
