@@ -181,7 +181,10 @@ size_t Connection::lookahead() const {
 bool Connection::handle(const Message& message) {
   if (message.type == 'S') {
     skipping_to_sync_ = false;
-    if (sql::Failure failed = session_.sync()) responder_.send_commit_error(std::move(failed));
+    if (sql::Failure failed = session_.sync()) {
+      responder_.send_commit_error(std::move(failed));
+      note_error_of_request();
+    }
     finish_request(nullptr);
     return true;
   }
@@ -255,8 +258,18 @@ void Connection::simple_query(Bytes body) {
   if (query_text_.capacity() > idle_query_capacity) std::string().swap(query_text_);
 }
 
+// The error may have left already, while the ReadyForQuery will wait behind other answers.
+void Connection::note_error_of_request() {
+  owes_ready_ = true;
+  transport_.note_progress();
+  owes_ready_ = false;
+}
+
 void Connection::finish_request(sql::Failure failed) {
-  if (failed) responder_.send_error(std::move(failed));
+  if (failed) {
+    responder_.send_error(std::move(failed));
+    note_error_of_request();
+  }
   if (responder_.has_ended()) return;
   // These two come before the wait for the log, while their memory is still in the processor's cache.
   prepared_.close_ended_portals();

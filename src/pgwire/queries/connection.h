@@ -28,6 +28,7 @@ class Connection {
   Prepared& prepared() { return prepared_; }
   Bytes deferred_replies() const { return responder_.deferred().replies(); }
   bool is_skipping_to_sync() const { return skipping_to_sync_; }
+  bool owes_ready() const { return owes_ready_; }
 
   // Before greet(), for a client whose session was on another connection until now.
   struct Resumed {
@@ -74,6 +75,7 @@ class Connection {
   void skip_to_sync(sql::Failure failed);
   sql::Failure step_of_extended_query(const Message& message);
   void simple_query(Bytes body);
+  void note_error_of_request();
   void finish_request(sql::Failure failed);
   void await_client();
 
@@ -88,6 +90,7 @@ class Connection {
   size_t crowd_ = 1;
   bool is_amid_request_ = false;  // Some of its messages have been handled.
   bool skipping_to_sync_ = false;
+  bool owes_ready_ = false;
   bool has_left_ = false;
   std::optional<Resumed> resumed_;
   std::string query_text_;

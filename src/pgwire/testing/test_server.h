@@ -14,10 +14,23 @@ struct TestServer {
   explicit TestServer(io::Machine& machine, ServerOptions options = {})
       : machine(machine),
         database(machine, {.frames = 256, .tail_bytes = 4 * MiB}),
-        engine(must(sql::Engine::open(machine, *database, {.temporary_directory = "/var/tmp"}))) {
+        engine(open_engine()) {
     options.listen = {machine.name(), 5432};
     server = must(Server::start(machine, options));
     server->lead(*engine);
+  }
+
+  // As a failover does, but with the same Server. What is not durable is lost.
+  void fail_over() {
+    server->stand_by([this] { database.crash(); });
+    engine.reset();
+    database.recover();
+    engine = open_engine();
+    server->lead(*engine);
+  }
+
+  std::unique_ptr<sql::Engine> open_engine() {
+    return must(sql::Engine::open(machine, *database, {.temporary_directory = "/var/tmp"}));
   }
 
   TestClient connect() const { return {machine, server->address()}; }

@@ -112,7 +112,7 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
     stream.resume_from(answered);
     return nullptr;
   }
-  if (continuation.standing.owes_ready) {
+  if (continuation.standing.owes_ready && continuation.standing.transaction == Standing::Transaction::none) {
     Replies ready;
     ready.ready_for_query(sql::TransactionStatus::idle);
     stream.write(ready.bytes(), io::after(longest_silence)).ignore();

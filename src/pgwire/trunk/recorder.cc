@@ -76,6 +76,7 @@ Standing Recorder::standing() const {
   using enum Standing::Transaction;
   const sql::Session& session = connection_.session();
   Standing standing{.skips_to_sync = connection_.is_skipping_to_sync(),
+.owes_ready = connection_.owes_ready(),
                     .is_pinned = has_too_much_state_ || session_.is_pinned()};
   if (session.status() == sql::TransactionStatus::idle) {
     standing.transaction = session.is_in_transaction() && !session.has_only_prepared() ? implicit : none;

@@ -76,6 +76,7 @@ Status Trunks::serve(io::Channel& channel) {
   // Unbounded: it lasts as long as the trunk.
   if (!released.wait(io::no_deadline).ok()) {
     trunk->close();
+    // Unbounded: a closed trunk lets go of its channel at once, or when its wait for the log ends.
     released.wait_ignoring_cancellation();
   }
   return {};
