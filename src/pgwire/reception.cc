@@ -154,8 +154,9 @@ void Reception::resume(std::unique_ptr<trunk::Stream> socket, trunk::ResumeReque
   Link link(workers_, std::move(socket), large_message_budget_, options_);
   link.set_gateway_leg(stream.origin.leg);
   auto continuation = std::make_unique<trunk::Continuation>();
-  if (const sql::Failure refusal = trunk::catch_up(stream, std::exchange(request, {}), *continuation))
-    return turn_away(link, *refusal, "");
+  const sql::Failure farewell = trunk::catch_up(stream, std::exchange(request, {}), *continuation);
+  trunk::write_owed_replies(continuation->standing, link.replies());
+  if (farewell) return turn_away(link, *farewell, "");
 
   const trunk::Ticket& ticket = continuation->ticket;
   Startup startup{.user = ticket.user.name, .database = ticket.database};
@@ -317,6 +318,7 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
     continuation->ticket.key = *key;
     recorder = std::make_unique<trunk::Recorder>(*stream, link, connection, *continuation);
     if (continuation->is_resumed) refusal = recorder->restore(*continuation);
+    if (continuation->is_resumed && !refusal) link.replies().clear();  // The connection writes what is owed.
     continuation.reset();
   }
   if (!refusal)

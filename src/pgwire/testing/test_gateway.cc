@@ -8,7 +8,8 @@ class TestGateway::ClientSocket final : public io::Socket {
 
   Result<size_t> read_some(std::span<char> buffer, io::Deadline deadline) override {
     const auto has_replies = [this] { return stream_.taken < stream_.replies.size(); };
-    RETURN_IF_ERROR(gateway_.changed_.wait_until(deadline, [&] { return has_replies() || stream_.is_closed; }));
+    RETURN_IF_ERROR(
+        gateway_.changed_.wait_until(deadline, [&] { return has_replies() || stream_.is_closed; }));
     if (!has_replies()) return Status(Code::unavailable, "closed");
     const size_t count = stream_.replies.copy(buffer.data(), buffer.size(), stream_.taken);
     const bool passes_step = (stream_.taken + count) / credit_step_bytes > stream_.taken / credit_step_bytes;
@@ -35,7 +36,8 @@ class TestGateway::ClientSocket final : public io::Socket {
 
 TestGateway::TestGateway(TestServer& server)
     : server_(server),
-      channels_(must(io::ChannelServer::listen(server.machine, {server.machine.name(), 7000}, txn::test_cluster))),
+      channels_(
+          must(io::ChannelServer::listen(server.machine, {server.machine.name(), 7000}, txn::test_cluster))),
       tasks_(server.machine) {
   server.server->stand_by();
   server.server->serve_gateways(*channels_);
@@ -52,8 +54,8 @@ TestGateway::~TestGateway() {
 }
 
 std::unique_ptr<io::Channel> TestGateway::call() {
-  return must(io::Channel::connect(server_.machine, channels_->address(), txn::test_cluster, io::Service::trunk,
-                                   io::no_deadline, trunk::channel_limits));
+  return must(io::Channel::connect(server_.machine, channels_->address(), txn::test_cluster,
+                                   io::Service::trunk, io::no_deadline, trunk::channel_limits));
 }
 
 namespace {
@@ -76,7 +78,9 @@ std::string exchange_greetings(io::Channel& channel, const trunk::GatewayFrame& 
 
 }  // namespace
 
-std::string TestGateway::greet(const trunk::GatewayFrame& frame) { return exchange_greetings(*call(), frame); }
+std::string TestGateway::greet(const trunk::GatewayFrame& frame) {
+  return exchange_greetings(*call(), frame);
+}
 
 void TestGateway::connect_again() {
   go_deaf();
@@ -128,12 +132,15 @@ void TestGateway::send(const trunk::GatewayFrame& frame) {
   send_batch(batch);
 }
 
-void TestGateway::send_batch(Bytes batch) { channel_->try_send({.type = trunk::batch_message, .payload = batch}); }
+void TestGateway::send_batch(Bytes batch) {
+  channel_->try_send({.type = trunk::batch_message, .payload = batch});
+}
 
 void TestGateway::send_requests(Stream& stream) {
   while (stream.sent < std::min<uint64_t>(stream.requests.size(), stream.request_limit)) {
-    const Bytes bytes = Bytes(stream.requests)
-                            .substr(stream.sent, std::min(trunk::max_data_bytes, stream.request_limit - stream.sent));
+    const Bytes bytes =
+        Bytes(stream.requests)
+            .substr(stream.sent, std::min(trunk::max_data_bytes, stream.request_limit - stream.sent));
     send(trunk::Data{stream.id, stream.replies.size(), bytes});
     stream.sent += bytes.size();
     stream.ever_sent = std::max(stream.ever_sent, stream.sent);
@@ -166,7 +173,8 @@ void TestGateway::take(const trunk::PrimaryFrame& frame) {
     } else if constexpr (std::is_same_v<Frame, trunk::Closed>) {
       content.may_resume ? resume(stream) : void(stream.is_closed = true);
     } else if constexpr (std::is_same_v<Frame, trunk::Probe>) {
-      if (!is_silent_) send(trunk::Silence{stream.id, stream.silence.length_ms, stream.silence.is_despite_probes});
+      if (!is_silent_)
+        send(trunk::Silence{stream.id, stream.silence.length_ms, stream.silence.is_despite_probes});
     } else {
       if constexpr (std::is_same_v<Frame, trunk::Resumed>) stream.sent = content.from;
       stream.request_limit = content.limit;

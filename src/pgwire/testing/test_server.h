@@ -12,9 +12,7 @@ namespace spillway::pgwire {
 
 struct TestServer {
   explicit TestServer(io::Machine& machine, ServerOptions options = {})
-      : machine(machine),
-        database(machine, {.frames = 256, .tail_bytes = 4 * MiB}),
-        engine(open_engine()) {
+      : machine(machine), database(machine, {.frames = 256, .tail_bytes = 4 * MiB}), engine(open_engine()) {
     options.listen = {machine.name(), 5432};
     server = must(Server::start(machine, options));
     server->lead(*engine);

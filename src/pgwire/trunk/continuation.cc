@@ -86,11 +86,13 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   std::optional<SessionValues> values = values_in(saved, ticket->session, term.signer);
   if (!values) return give_up(frame, "its saved state is not valid");
   continuation = {*ticket, /*is_resumed=*/true, *values, *values, Standing::from_byte(note->standing)};
+  continuation.standing.owes_ready &= frame.received == frame.marked;
 
   uint64_t answered = frame.answered;
   const std::optional<Outcome> outcome = *row ? Outcome::decode(**row) : std::nullopt;
   if (*row && !outcome) return give_up(frame, "the outcome of its last request cannot be read");
   if (outcome && outcome->session == ticket->session && outcome->answered > answered) {
+    continuation.standing = {};
     const std::optional<std::string> replies = missed_replies(*outcome, frame.received);
     values = saved.apply(outcome->changes) ? values_in(saved, ticket->session, term.signer) : std::nullopt;
     if (!replies || !values)
@@ -112,16 +114,17 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
     stream.resume_from(answered);
     return nullptr;
   }
-  if (continuation.standing.owes_ready && continuation.standing.transaction == Standing::Transaction::none) {
-    Replies ready;
-    ready.ready_for_query(sql::TransactionStatus::idle);
-    stream.write(ready.bytes(), io::after(longest_silence)).ignore();
-  }
   return cannot_go_on(
       frame.kept_from > answered
           ? "its last request was too large to be sent again"
           : "it held session locks, temporary tables, held cursors, LISTEN or a replication stream, "
             "or had prepared too much to keep");
+}
+
+void write_owed_replies(const Standing& standing, Replies& replies) {
+  if (!standing.owes_ready) return;
+  const bool is_idle = standing.transaction == Standing::Transaction::none;
+  replies.ready_for_query(is_idle ? sql::TransactionStatus::idle : sql::TransactionStatus::failed);
 }
 
 sql::Failure check_user(const Ticket& ticket, const Term& term) {

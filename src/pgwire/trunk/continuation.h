@@ -26,6 +26,9 @@ struct Continuation {
 // the client's farewell. That is 57P03 if another attempt may succeed.
 [[nodiscard]] sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation& continuation);
 
+// They must come before any farewell, or the client would take that for the error of a request that has committed.
+void write_owed_replies(const Standing& standing, Replies& replies);
+
 // Whether the ticket's user may still be logged in. It fails as catch_up() does.
 [[nodiscard]] sql::Failure check_user(const Ticket& ticket, const Term& term);
 

@@ -73,13 +73,14 @@ TEST(Continuation, AnIdleSessionKeepsItsIdSettingsStatementsAndCurrval) {
         "SELECT pg_backend_pid(), current_user, current_setting('app.tenant'), "
         "current_setting('lock_timeout'), currval('t_id_seq'), lastval(), inet_client_addr()";
     const std::string before = value_of(client, facts) + value_of(client, "EXECUTE p");
-    client.send(parse_message("named", "SELECT n + $1 FROM t") + parse_message("", "SELECT 3") + sync_message);
+    client.send(parse_message("named", "SELECT n + $1 FROM t") + parse_message("", "SELECT 3") +
+                sync_message);
     EXPECT_EQ(next_answer(client), "1 1 Z(I)");
 
     scene.gateway.fail_over();
     scene.gateway.fail_over();
-    client.send(bind_message("", "") + execute_message() + bind_message("", "named", {"1"}) + execute_message() +
-                sync_message);
+    client.send(bind_message("", "") + execute_message() + bind_message("", "named", {"1"}) +
+                execute_message() + sync_message);
     EXPECT_EQ(next_answer(client), "2 D(3) C(SELECT 1) 2 D(6) C(SELECT 1) Z(I)");
     EXPECT_EQ(value_of(client, facts) + value_of(client, "EXECUTE p"), before);
     EXPECT_EQ(ask(client, "EXECUTE q"), "E(ERROR 26000) Z(I)");
@@ -116,6 +117,35 @@ TEST(Continuation, ACommitThatWasLostRunsAgain) {
     scene.gateway.fail_over();
     EXPECT_EQ(next_answer(client), "1 2 C(INSERT 0 1) Z(I)");
     EXPECT_EQ(scene.rows(), "2");
+  });
+}
+
+TEST(Continuation, ACommitIsAnsweredInFullEvenIfItsSessionCannotGoOn) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    ask(client, "CREATE DATABASE shop ALIAS_OF spillway");
+    TestClient of_shop = scene.gateway.open();
+    ASSERT_EQ(of_shop.log_in("shop", "database"), "ready");
+    scene.gateway.go_deaf();
+    of_shop.send(query_message("INSERT INTO t (n) VALUES (1)"));
+    ASSERT_OK(io::sleep_for(a_moment));
+    scene.server.fail_over();
+    ASSERT_EQ(scene.server.log_in().query("DROP DATABASE shop"), "C(DROP DATABASE) Z(I)");
+    scene.gateway.connect_again();
+    EXPECT_EQ(next_answer(of_shop), "C(INSERT 0 1) Z(I)");
+    EXPECT_EQ(next_answer(of_shop), "E(FATAL 3D000) closed");
+  });
+}
+
+TEST(Continuation, HundredsOfCommitsInFlightAreAllAnswered) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    constexpr int count = 250;
+    std::string requests;
+    for (int i = 0; i < count; ++i) requests += query_message("BEGIN; INSERT INTO t (n) VALUES (1); COMMIT");
+    scene.send_unheard(requests);
+    ASSERT_OK(io::sleep_for(1s));
+    scene.gateway.fail_over();
+    for (int i = 0; i < count; ++i) ASSERT_EQ(next_answer(client), "C(BEGIN) C(INSERT 0 1) C(COMMIT) Z(I)");
+    EXPECT_EQ(scene.rows(), "250");
   });
 }
 
@@ -225,7 +255,8 @@ TEST(Continuation, ACommitWhoseRepliesAreNotKnownIsNeitherRunAgainNorAnswered) {
                            "INSERT INTO t (n) VALUES (1); SET lock_timeout = 3",
                            "BEGIN; INSERT INTO t (n) VALUES (1); COMMIT; SELECT 1"}) {
     with_gateway([&](Scene& scene, TestClient& client) {
-      ask(client, "CREATE PROCEDURE put() LANGUAGE plpgsql AS 'BEGIN INSERT INTO t (n) VALUES (1); COMMIT; END'");
+      ask(client,
+          "CREATE PROCEDURE put() LANGUAGE plpgsql AS 'BEGIN INSERT INTO t (n) VALUES (1); COMMIT; END'");
       scene.send_unheard(query_message(text));
       scene.gateway.fail_over();
       EXPECT_EQ(next_answer(client), "E(FATAL 08007) closed") << text;
@@ -310,7 +341,8 @@ TEST(Continuation, AGatewayCanNeitherAlterWhatItKeepsNorGiveItToAnotherStream) {
     CHECK(gateway.stream().saved.apply(changes));
   };
   const Forgery be_another = [](TestGateway& gateway) { gateway.id = trunk::GatewayId{8}; };
-  for (const Forgery& forge : {copy_entry("t"), copy_entry("s"), copy_entry("qp"), alter_ticket, be_another}) {
+  for (const Forgery& forge :
+       {copy_entry("t"), copy_entry("s"), copy_entry("qp"), alter_ticket, be_another}) {
     with_gateway([&](Scene& scene, TestClient& client) {
       TestClient other = scene.gateway.log_in();
       ask(other, "SET lock_timeout = 3; PREPARE p AS SELECT 1");
@@ -352,7 +384,8 @@ TEST(Continuation, ASwitchoverWaitsASecondAtMost) {
 
 // Whole transactions, whose answers each depend on all that have committed before.
 std::string random_request(io::Random& random, int number) {
-  const std::string change = fmt::format("UPDATE t SET n = n + {} RETURNING n", static_cast<int>(random.below(19)) - 10);
+  const std::string change =
+      fmt::format("UPDATE t SET n = n + {} RETURNING n", static_cast<int>(random.below(19)) - 10);
   const std::string name = fmt::format("s{}", random.below(3));
   switch (random.below(8)) {
     case 0:
@@ -410,8 +443,7 @@ std::vector<std::string> answers_to_script(uint64_t seed, bool has_faults) {
 }
 
 TEST(Continuation, NoFaultChangesTheAnswersToWholeTransactions) {
-  const char* const wanted = getenv("SEEDS");
-  for (uint64_t seed = 1; seed <= (wanted ? atoi(wanted) : 12ul); ++seed)
+  for (uint64_t seed = 1; seed <= 12; ++seed)
     ASSERT_EQ(answers_to_script(seed, true), answers_to_script(seed, false)) << "seed " << seed;
 }
 

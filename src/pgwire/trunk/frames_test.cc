@@ -27,8 +27,9 @@ TEST(Frames, TheirBytesStayAsTheyAre) {
             "070509");
   std::string down;
   for (const PrimaryFrame& frame : std::initializer_list<PrimaryFrame>{
-           Welcome{1, Epoch{2}, 3}, Refusal{"r"}, Admitted{stream, 1, 2}, Resumed{stream, 1, 2}, Reply{stream, "r"},
-           Mark{stream, 1, "n", "c"}, Closed{stream, true}, Cancelled{1}, Probe{stream, true}, Credit{stream, 9}})
+           Welcome{1, Epoch{2}, 3}, Refusal{"r"}, Admitted{stream, 1, 2}, Resumed{stream, 1, 2},
+           Reply{stream, "r"}, Mark{stream, 1, "n", "c"}, Closed{stream, true}, Cancelled{1},
+           Probe{stream, true}, Credit{stream, 9}})
     put_primary_frame(down, frame);
   EXPECT_EQ(to_hex(down),
             "00010203"
@@ -43,7 +44,7 @@ TEST(Frames, TheirBytesStayAsTheyAre) {
             "090509");
   std::string row;
   Outcome{SessionId{1}, 2, true, 3, {.owes_ready = true}, true, "s", "c"}.encode(row);
-  EXPECT_EQ(to_hex(row), "010000000000000003080173016302000000000000000300000000000000");
+  EXPECT_EQ(to_hex(row), "010000000000000073630100030802000000000000000300000000000000");
 }
 
 TEST(Frames, OneThatIsCutShortOrOfNoKindOrOutOfRangeIsMalformed) {

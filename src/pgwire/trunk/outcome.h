@@ -10,7 +10,7 @@
 namespace spillway::pgwire::trunk {
 
 struct Outcome {
-  static constexpr size_t max_bytes = 2 * KiB;
+  static constexpr size_t max_bytes = 3 * KiB;
 
   // It appends to `row`.
   void encode(std::string& row) const;

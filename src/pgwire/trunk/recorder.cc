@@ -1,5 +1,7 @@
 #include "pgwire/trunk/recorder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/memory_account.h"
 #include "pgwire/trunk/fields.h"
 #include "pgwire/trunk/outcome.h"
@@ -76,7 +78,7 @@ Standing Recorder::standing() const {
   using enum Standing::Transaction;
   const sql::Session& session = connection_.session();
   Standing standing{.skips_to_sync = connection_.is_skipping_to_sync(),
-.owes_ready = connection_.owes_ready(),
+                    .owes_ready = connection_.owes_ready(),
                     .is_pinned = has_too_much_state_ || session_.is_pinned()};
   if (session.status() == sql::TransactionStatus::idle) {
     standing.transaction = session.is_in_transaction() && !session.has_only_prepared() ? implicit : none;
@@ -131,6 +133,7 @@ void Recorder::note_progress() {
 void Recorder::note_failure(const sql::SqlError& failure) {
   const auto refusal = MemoryRefusal::forbidden();
   last_checkpoint_ = {};
+  summary_end_ = 0;
   next_changes_.insert(0, stream_.drop_checkpoints());
   for (Change* change : {&of_profile_, &of_unnamed_, &of_sequences_}) {
     if (gateway_may_lack(*change)) change->offset = Change::at_next_checkpoint;
@@ -176,6 +179,24 @@ Bytes Recorder::outcome() {
   return row_;
 }
 
+// It begins anew only once most of it is needless, since a row that merely grows takes little log.
+void Recorder::summarise_placed_replies() {
+  const Bytes sent = stream_.recent_replies();
+  const uint64_t begin = stream_.reply_offset() - sent.size();
+  const bool is_mostly_needless =
+      begin + begin >= summary_begin_ + summary_end_ && begin <= stream_.acknowledged();
+  if (summary_end_ <= begin || is_mostly_needless || summary_.size() > Outcome::max_bytes) {
+    summary_.clear();
+    summary_begin_ = summary_end_ = begin;
+  }
+  uint64_t offset = begin;
+  for (const Bytes part : {sent, connection_.deferred_replies()}) {
+    if (summary_end_ < offset + part.size()) put_summary(summary_, part.substr(summary_end_ - offset));
+    offset += part.size();
+    summary_end_ = std::max(summary_end_, offset);
+  }
+}
+
 // RC2.
 bool Recorder::write_answer(Outcome outcome) {
   const sql::CommitAnswer* const answer = session_.answer_of_commit();
@@ -185,22 +206,22 @@ bool Recorder::write_answer(Outcome outcome) {
 
   Replies completion;
   if (answer->completion) completion.command_complete(*answer->completion);
-  const std::array parts = {stream_.recent_replies(), connection_.deferred_replies(),
-                            transport_.replies().bytes(), completion.bytes()};
-  size_t bytes = 0;
-  for (const Bytes part : parts) bytes += part.size();
-  if (bytes > most_replies_to_summarise) return false;
-  std::string summary;
-  for (const Bytes part : parts) put_summary(summary, part);
+  const Bytes unsent = transport_.replies().bytes();
+  if (unsent.size() > most_replies_to_summarise) return false;
+  summarise_placed_replies();
+  const size_t placed_bytes = summary_.size();
+  const absl::Cleanup forget_rest = [&] { summary_.resize(placed_bytes); };  // The commit may yet fail.
+  put_summary(summary_, unsent);
+  put_summary(summary_, completion.bytes());
 
   std::string changes = gateway_may_lack(of_profile_) ? profile_changes_ : std::string();
   if (gateway_may_lack(of_sequences_)) put_sequences(changes, gathered_.sequences);
 
   outcome.has_answer = true;
-  outcome.replied = stream_.reply_offset() - parts.front().size() + bytes;
+  outcome.replied = summary_end_ + unsent.size() + completion.bytes().size();
   outcome.standing = {.owes_ready = answer->ends_request, .is_pinned = session_.is_pinned_after_commit()};
   outcome.has_lost_unnamed = gateway_may_lack(of_unnamed_);
-  outcome.summary = summary;
+  outcome.summary = summary_;
   outcome.changes = changes;
   outcome.encode(row_);
   return true;

@@ -54,6 +54,7 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   Standing standing() const;
   void gather_changes();
   bool gateway_may_lack(Change& change) const;
+  void summarise_placed_replies();
   // False if the row cannot have it.
   bool write_answer(Outcome outcome);
 
@@ -76,6 +77,9 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   Change of_sequences_;
   uint64_t changes_known_from_ = 0;
   std::string profile_changes_;  // Those that the gateway may lack, as long as they fit into an outcome.
+  std::string summary_;          // Of the replies between these offsets, which have been sent or deferred.
+  uint64_t summary_begin_ = 0;
+  uint64_t summary_end_ = 0;
   std::string row_;
 };
 

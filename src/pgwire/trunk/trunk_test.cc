@@ -34,12 +34,12 @@ TEST(Trunk, AClientThatReadsNothingDelaysNoOtherAndGetsNoMoreThanItsCredit) {
 TEST(Trunk, ASessionThatIsBusyGivesNoCreditAndALargeRequestGetsIt) {
   with_trunk([](TestServer& /*server*/, TestGateway& gateway) {
     TestClient client = gateway.log_in();
-    client.send(query_message("SELECT pg_sleep(1)") +
-                query_message(fmt::format("SELECT length('{}')", std::string(1 * MiB, 'x'))));
+    client.send(query_message("SELECT pg_sleep(1)") + frame('d', std::string(1 * MiB, 'x')) +
+                query_message("SELECT 1"));
     ASSERT_OK(io::sleep_for(500ms));
     EXPECT_EQ(gateway.stream().sent, trunk::first_request_limit);
     client.replies();
-    EXPECT_EQ(client.replies(), "T D(1048576) C(SELECT 1) Z(I)");
+    EXPECT_EQ(client.replies(), one);
   });
 }
 
@@ -59,7 +59,8 @@ TEST(Trunk, AFrameAgainstTheProtocolEndsTheConnectionAndItsSessions) {
   constexpr trunk::StreamId taken{0};
   constexpr trunk::StreamId unused{1};
   for (const trunk::GatewayFrame& wrong : std::initializer_list<trunk::GatewayFrame>{
-           trunk::Hello{}, trunk::Open{.stream = taken, .host = "::1"}, trunk::Open{.stream = unused, .host = "a\nb"},
+           trunk::Hello{}, trunk::Open{.stream = taken, .host = "::1"},
+           trunk::Open{.stream = unused, .host = "a\nb"},
            trunk::Open{.stream = trunk::StreamId{trunk::max_streams}, .host = "::1"},
            trunk::Resume{.stream = unused}, trunk::Data{.stream = taken, .bytes = too_much},
            trunk::Data{.stream = taken, .received = 1 * MiB}}) {
