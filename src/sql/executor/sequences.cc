@@ -13,6 +13,7 @@
 #include "sql/expression/expression.h"
 #include "sql/parser/identifiers.h"
 #include "sql/types/modifier.h"
+#include "txn/outcomes/recording.h"
 
 namespace spillway::sql {
 namespace {
@@ -173,6 +174,9 @@ Value set_value(Execution& execution, Sequence sequence, CounterPosition positio
     replace_counter(sequence, position, session.catalog.catalog());
     session.catalog.store(sequence);
   } else {
+    // Run again after a failover, it would take back the numbers that others have drawn since.
+    // Helpers belong to a schema change, which has locked the others out.
+    if (!execution.has_helpers()) or_fail(txn::record_outcome_now(session.transaction));
     sequence.counter->move_to(position, range, session.catalog.first_ddl());
   }
   if (position.is_spent) session.sequence_values[sequence.id] = position.value;

@@ -15,6 +15,7 @@
 #include "sql/settings/parameters.h"
 #include "sql/types/text_scanner.h"
 #include "sql/types/utf8.h"
+#include "txn/outcomes/recording.h"
 
 namespace spillway::sql {
 
@@ -205,6 +206,7 @@ void ReplicationCommands::drop(Words& words) {
   const std::string name = words.name();
   const bool waits = words.take("wait");
   words.expect_end();
+  or_fail(txn::record_outcome_now(session_.transaction));
   while (true) {
     try {
       return session_.workspace.replication_slots().drop(name, session_.backend_id());

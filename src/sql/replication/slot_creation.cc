@@ -8,6 +8,7 @@
 #include "sql/catalog/publication.h"
 #include "sql/executor/workspace.h"
 #include "txn/api/outbox.h"
+#include "txn/outcomes/recording.h"
 
 namespace spillway::sql {
 namespace {
@@ -72,6 +73,7 @@ SlotStart create_slot(SessionState& session, std::string_view name, std::string_
          "cannot create a replication slot in a transaction that has written");
   session.workspace.replication_slots().require_reachable_log();
   await_writers_of_published_tables(session, *database);
+  or_fail(txn::record_outcome_now(session.transaction));
 
   SlotStart start;
   start.position = session.workspace.replication_slots().create(

@@ -14,6 +14,7 @@
 #include "sql/types/array.h"
 #include "sql/types/composite.h"
 #include "sql/types/object_reference.h"
+#include "txn/outcomes/recording.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -68,6 +69,7 @@ Value create_logical_slot(Call call, std::string_view name, std::string_view plu
 std::string_view drop_slot(Call call, std::string_view name) {
   SessionState& session = session_for_slots(call);
   require_right_to_replicate(session);
+  or_fail(txn::record_outcome_now(session.transaction));
   session.workspace.replication_slots().drop(name, session.backend_id());
   return "";
 }
