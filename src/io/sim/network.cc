@@ -37,9 +37,12 @@ void SimulatedNetwork::limit_bandwidth(const std::string& host, uint64_t bytes_p
   }
 }
 
-void SimulatedNetwork::reset_connections(const std::string& host) {
+void SimulatedNetwork::reset_connections(const std::string& host, const std::string& peer) {
   for (const auto& connection : live_connections()) {
-    if (connection->ends[0].address.host != host && connection->ends[1].address.host != host) continue;
+    const auto ends_at = [&](const std::string& name) {
+      return connection->ends[0].address.host == name || connection->ends[1].address.host == name;
+    };
+    if (!ends_at(host) || (!peer.empty() && !ends_at(peer))) continue;
     for (Endpoint& end : connection->ends) {
       end.closed = true;
       end.changed.notify();

@@ -36,7 +36,8 @@ class SimulatedNetwork {
   bool carries(const std::string& from, const std::string& to) const;
 
   // Breaks all of the host's connections, losing what is under way.
-  void reset_connections(const std::string& host);
+  // With `peer`, only those to that host.
+  void reset_connections(const std::string& host, const std::string& peer = "");
 
  private:
   friend class NetworkCard;

@@ -264,6 +264,10 @@ std::vector<const Scenario::Fault*> Scenario::choose_faults() {
     const unsigned favour = std::array{0, 0, 0, 1, 3}[random_.below(5)];
     chosen.insert(chosen.end(), favour * fault.weight, &fault);
   }
+  static const std::vector<Fault> of_gateways = faults_of_gateways();
+  for (const Fault& fault : of_gateways) {
+    if (gateways_.exist()) chosen.insert(chosen.end(), fault.weight * (1 + random_.below(3)), &fault);
+  }
   chosen.insert(chosen.end(), 1 + chosen.size() / 5, &faults().front());
   return chosen;
 }
@@ -420,6 +424,7 @@ void Scenario::heal() {
   cluster_.etcd().machine().resume();
   cluster_.etcd().start_if_down();
   cluster_.backup_servers().heal();
+  gateways_.heal();
   set_flushers_paused(false);
   for (NodeMachine* node : cluster_.nodes()) {
     io::Machine& machine = node->machine();

@@ -64,7 +64,7 @@ Scenario::Scenario(io::Simulation& simulation, Tally& tally)
       tally_(tally),
       network_(simulation.network()),
       random_(simulation.random().next()),
-      setup_(Setup::draw(random_).with_zones(random_).with_small_directory(random_)),
+      setup_(Setup::draw(random_).with_zones(random_).with_small_directory(random_).with_gateways(random_)),
       bank_(simulation, setup_, tally),
       cluster_(simulation, setup_, bank_),
       disks_(cluster_, setup_, random_),
@@ -72,7 +72,9 @@ Scenario::Scenario(io::Simulation& simulation, Tally& tally)
       truth_(network_, setup_, cluster_, disks_),
       inspector_(simulation, cluster_, truth_, operator_, bank_, tally),
       backups_(simulation, cluster_, bank_, tally),
-      sql_clients_(simulation, setup_, cluster_, bank_, tally) {}
+      gateways_(simulation, setup_, cluster_),
+      sql_clients_(simulation, setup_, cluster_, gateways_, bank_, tally),
+      cashiers_(simulation, gateways_, bank_, tally) {}
 
 std::string Scenario::run() {
   spdlog::info("{}", to_string(setup_));
@@ -85,6 +87,7 @@ Status Scenario::go_through_the_phases() {
   RETURN_IF_ERROR(eventually(
       [&] { return bank_.is_open() ? Status() : error(Code::timed_out, "the bank does not open"); }));
   RETURN_IF_ERROR(sql_clients_.open().with_context("creating the wallets"));
+  RETURN_IF_ERROR(cashiers_.open().with_context("creating the tills"));
   inflict_faults();
   spdlog::info("the faults have ended");
   RETURN_IF_ERROR(wait_for_recovery().with_context("L1"));
@@ -293,6 +296,7 @@ Status Scenario::check_removed_nodes_hold_no_shards() const {
 }
 
 Status Scenario::audit() {
+  RETURN_IF_ERROR(eventually([&] { return cashiers_.close_and_audit(); }));
   RETURN_IF_ERROR(eventually([&] { return sql_clients_.close_and_audit(); }));
   bank_.close();
   RETURN_IF_ERROR(eventually([&] {

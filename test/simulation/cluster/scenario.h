@@ -15,6 +15,7 @@
 #include <string>
 
 #include "backups.h"
+#include "cashiers.h"
 #include "disk_faults.h"
 #include "inspector.h"
 #include "operator.h"
@@ -81,6 +82,11 @@ class Scenario {
   void set_flushers_paused(bool paused);
   void heal();
 
+  // gateway_faults.cc
+  static std::vector<Fault> faults_of_gateways();
+  // It is given the names of a gateway and of the primary.
+  void with_a_link(const std::function<void(const std::string&, const std::string&)>& act);
+
   // lasting_faults.cc
   static std::vector<Fault> lasting_losses();
   static std::vector<Fault> lasting_shortages();
@@ -117,7 +123,9 @@ class Scenario {
   Truth truth_;
   Inspector inspector_;
   Backups backups_;
+  Gateways gateways_;
   SqlClients sql_clients_;
+  Cashiers cashiers_;
   NodeMachine* lost_storage_node_ = nullptr;
   bool has_waited_long_ = false;
 };

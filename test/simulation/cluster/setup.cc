@@ -66,6 +66,12 @@ Setup Setup::with_small_directory(io::Random& random) const {
   return setup;
 }
 
+Setup Setup::with_gateways(io::Random& random) const {
+  Setup setup = *this;
+  setup.has_gateways = random.chance(0.2);
+  return setup;
+}
+
 std::string to_string(const Setup& setup) {
   return fmt::format(
       "{} keepers with {} of log, {} further page stores, {} memory nodes of {}, {} database nodes in {} "

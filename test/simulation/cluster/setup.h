@@ -18,6 +18,7 @@ struct Setup {
   Setup with_zones(io::Random& random) const;
   // Half of the runs get a directory that forgets all the time.
   Setup with_small_directory(io::Random& random) const;
+  Setup with_gateways(io::Random& random) const;
   // Only then may a snapshot become too old while nothing is wrong with the primary's disk.
   bool has_short_history() const { return limits.history_bytes < GiB; }
 
@@ -28,6 +29,7 @@ struct Setup {
   size_t database_nodes = 0;
   size_t zones = 0;                 // Of the database and memory nodes, which are dealt out to them in turn.
   bool has_backup_servers = false;  // Then the log is archived, too.
+  bool has_gateways = false;
   bool has_secret = false;  // Then each role has only its own rights, and links are encrypted. That is slow.
 
   io::Duration longest_network_delay{};

@@ -46,10 +46,11 @@ bool is_wrong_error(const std::string& replies, std::string_view fair_error) {
          (has_error(replies, "2") && !has_error(replies, fair_error));
 }
 
-SqlClients::SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Bank& bank,
-                       Tally& tally)
+SqlClients::SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Gateways& gateways,
+                       Bank& bank, Tally& tally)
     : setup_(setup),
       cluster_(cluster),
+      gateways_(gateways),
       bank_(bank),
       model_(bank.model()),
       tally_(tally),
@@ -105,9 +106,11 @@ void SqlClients::work() {
 
 Status SqlClients::connect(Session& session) {
   const Cluster::Nodes nodes = cluster_.nodes(cluster::NodeKind::database);
-  for (size_t tried = 0; tried < nodes.size(); ++tried) {
-    const io::Address address{nodes[session.node++ % nodes.size()]->name(),
-                              session.is_on_standby ? Cluster::read_port : Cluster::client_port};
+  const bool tries_gateway = gateways_.exist() && !session.is_on_standby;
+  for (size_t tried = tries_gateway ? 0 : 1; tried <= nodes.size(); ++tried) {
+    const NodeMachine& node =
+        tried == 0 ? gateways_.any(session.random) : *nodes[session.node++ % nodes.size()];
+    const io::Address address{node.name(), session.is_on_standby ? Cluster::read_port : Cluster::client_port};
     Result<std::unique_ptr<io::Socket>> socket = machine_.network().connect(address, io::after(300ms));
     if (!socket.ok()) continue;
     pgwire::TestClient& client = session.connection.emplace(*std::move(socket));

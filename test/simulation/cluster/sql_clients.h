@@ -1,5 +1,5 @@
 // SqlClients work on a table of wallets from a machine of their own, through PostgreSQL's protocol. They find
-// the primary as libpq does, by trying each node. The Model judges what they are told, as it does for
+// the primary as libpq does, by trying each node, or through a gateway. The Model judges what they are told, as it does for
 // tellers. In a second table, of entries, they change the schema beside their writes (migrations.cc). In two
 // more they add and remove parents and children (families.cc). Some only read, from the standbys
 // (standby_readers.cc), and one follows the wallets' change feed (feed_consumer.cc).
@@ -8,7 +8,7 @@
 #include <map>
 #include <optional>
 
-#include "cluster.h"
+#include "gateways.h"
 #include "io/tasks/sync.h"
 #include "pgwire/testing/test_client.h"
 
@@ -20,7 +20,8 @@ bool is_wrong_error(const std::string& replies, std::string_view fair_error);
 
 class SqlClients {
  public:
-  SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Bank& bank, Tally& tally);
+  SqlClients(io::Simulation& simulation, const Setup& setup, Cluster& cluster, Gateways& gateways, Bank& bank,
+             Tally& tally);
   ~SqlClients() { machine_.crash(); }
 
   // Creates the table, and starts the clients.
@@ -97,6 +98,7 @@ class SqlClients {
 
   const Setup& setup_;
   Cluster& cluster_;
+  Gateways& gateways_;
   Bank& bank_;
   Model& model_;
   Tally& tally_;
