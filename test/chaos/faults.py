@@ -91,7 +91,8 @@ def silent_holders(rig, primary, count):
 
 
 def cut_off(rig, *nodes, from_clients=False):
-    others = [other.address for other in rig.nodes if other not in nodes] + from_clients * [CLIENTS]
+    others = [other.address for other in rig.nodes if other not in nodes]
+    others += from_clients * [CLIENTS, *(gateway.address for gateway in rig.gateways)]
     return rig.network.parted([node.address for node in nodes], others)
 
 

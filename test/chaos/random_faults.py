@@ -10,10 +10,10 @@ import time
 from .archive import Archive
 from .disks import Directory, Volume
 from .faults import Faults
+from .gateway_faults import GatewayFaults as AllFaults  # The last of a line of subclasses.
 from .network import is_privileged
 from .rig import Rig, Shape
 from .trial import Trial
-from .zone_faults import ZoneFaults as AllFaults  # The last of a line of subclasses.
 
 # About 90 MB of data at the start, under a cache of 8 MiB.
 SMALL = Shape(scale=32768, memory_nodes=3, memory_capacity="96MiB", local_cache="8MiB", log_limit="32MiB",
@@ -91,7 +91,7 @@ class RandomFaults:
         self._trial.note("whole")
 
     def _restart_the_dead(self):
-        dead = [node for node in self._rig.nodes if node.exit_status() is not None]
+        dead = [node for node in self._rig.nodes + self._rig.gateways if node.exit_status() is not None]
         for node in dead:
             last_words = node.log.read_text(errors="replace").splitlines()[-1:]
             self._trial.fail("ended by itself", f"{node.name}, with status {node.exit_status()}: {last_words}")
@@ -112,6 +112,7 @@ class RandomFaults:
 def possible_faults(shape, further, crossed, compound, lasting, operators):
     names = [*Faults.ANYWHERE, *Faults.DISK_LOSSES, *Faults.ON_VOLUMES * is_privileged(), *Faults.ON_PAGE_STORES * bool(shape.page_stores)]
     names += shape.has_zones * [*AllFaults.ZONES]
+    names += bool(shape.gateways) * [*AllFaults.GATEWAYS]
     names += further * [*AllFaults.FURTHER, *AllFaults.FURTHER_ON_VOLUMES * is_privileged()]
     names += crossed * [*AllFaults.CROSSED, *AllFaults.CROSSED_ON_PAGE_STORES * bool(shape.page_stores)]
     names += compound * [*AllFaults.COMPOUND, *AllFaults.COMPOUND_ON_PAGE_STORES * bool(shape.page_stores)]
@@ -123,7 +124,7 @@ def run(spillway, directory, seed, seconds, rate, names, longest_s, shape, workl
     with Rig(spillway, directory, shape, Volume if is_privileged() else Directory) as rig:
         if missing := rig.wait_until_whole():
             raise RuntimeError(f"the cluster did not start: {missing}")
-        trial = Trial(rig.dsns, shape.scale, directory, workloads, patience_s, rig.read_dsns)
+        trial = Trial(rig.gateway_dsns or rig.dsns, shape.scale, directory, workloads, patience_s, rig.read_dsns)
         trial.load()
         archive = shape.archives and Archive(rig, trial)
         faults, start = RandomFaults(rig, trial, seed, names, longest_s), time.monotonic()

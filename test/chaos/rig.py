@@ -29,6 +29,7 @@ class Shape:
     memory_flags: tuple = ()
     standbys: int = 1
     keepers: int = 3
+    gateways: int = 0
     archives: bool = False
     uses_tls: bool = False  # Between nodes, to etcd, and for clients.
     page_stores: int = 0  # Storage nodes that keep no log, only a share of the pages.
@@ -99,19 +100,20 @@ class Rig:
         self.page_stores = [self.add_page_store() for _ in range(shape.page_stores)]
         self.memory = [self.add_memory() for _ in range(shape.memory_nodes)]
         self.databases = [self._add_database() for _ in range(1 + shape.standbys)]
-        self.dsns = [f"host={node.address} port={CLIENT_PORT} user=spillway password={PASSWORD} dbname=spillway" for node in self.databases]
-        if shape.uses_tls:
-            self.dsns = [f"{dsn} sslmode=verify-full sslrootcert={self._certificate}" for dsn in self.dsns]
+        self.gateways = [self._add_gateway() for _ in range(shape.gateways)]  # They count with the clients, not with `nodes`.
+        self.dsns, self.gateway_dsns = list(map(self._dsn_of, self.databases)), list(map(self._dsn_of, self.gateways))
         self.read_dsns = [f"{dsn} port={READ_PORT}" for dsn in self.dsns]
 
     def __enter__(self):
         for node in self.storage:
             shell(*node.host.prefix, *node.command, "--create", self.keepers())
-        for node in self.nodes:
+        for node in self.nodes + self.gateways:
             node.start()
         return self
 
     def __exit__(self, *_):
+        for node in self.gateways:
+            node.kill()
         for node in list(self.nodes):
             self.retire(node)
         self.network.close()
@@ -195,13 +197,13 @@ class Rig:
 
     def missing(self):
         """What keeps the cluster from being whole."""
-        return [node.name for node in self.nodes if node is not self.etcd and node.fetch("/health") is None] + (
+        return [node.name for node in self.nodes + self.gateways if node is not self.etcd and node.fetch("/health") is None] + (
             [] if self.leader() else ["a primary"])
 
     def wait_until_whole(self, timeout_s=120):
         deadline = time.monotonic() + timeout_s
         while (missing := self.missing()) and time.monotonic() < deadline:
-            if any(node.exit_status() is not None for node in self.nodes):
+            if any(node.exit_status() is not None for node in self.nodes + self.gateways):
                 break
             self._give_operators_word_if_needed()
             time.sleep(0.1)
@@ -259,9 +261,22 @@ class Rig:
         node.command += ["--readers", f"{node.address}:{READ_PORT}"]
         node.command += ["--clients", f"{node.address}:{CLIENT_PORT}", "--dir", self._config.parent / node.name,
                          "--password-file", self._write_secret("password", PASSWORD)]
+        return self._with_client_certificate(node)
+
+    def _add_gateway(self):
+        node = self._add("gateway", "--workers", 2, "--drain-timeout", 2, "--hold-timeout", 600)
+        node.command += ["--clients", f"{node.address}:{CLIENT_PORT}"]
+        self.nodes.remove(node)
+        return self._with_client_certificate(node)
+
+    def _with_client_certificate(self, node):
         if self.shape.uses_tls:
             node.command += ["--client-tls-certificate", self._certificate, "--client-tls-key", self._key]
         return node
+
+    def _dsn_of(self, node):
+        return f"host={node.address} port={CLIENT_PORT} user=spillway password={PASSWORD} dbname=spillway" + (
+            self.shape.uses_tls * f" sslmode=verify-full sslrootcert={self._certificate}")
 
     def _add_etcd(self):
         node = self._new_node("etcd")

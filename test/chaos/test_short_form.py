@@ -71,6 +71,11 @@ def test_batches_and_their_feed_hold_while_pages_move(tmp_path):
     assert summary["payrolls"]["acknowledged"] > 0 and summary["memos"]
 
 
+def test_no_payment_runs_twice_through_gateways_whoever_fails(tmp_path):
+    faults = ["lose_replies_and_then_the_primary", "lose_replies_to_gateway", "freeze_primary", "kill_gateway"]
+    assert run_faults(tmp_path, faults, "--gateways", "--workloads", "cashiers")["cashiers"]
+
+
 @pytest.mark.slow
 def test_a_second_restore_leaves_no_seam_for_standby_reads_or_feeds(tmp_path):
     assert run_faults(tmp_path, ["restore_twice"], "--workloads", "feed")["feed"]["acknowledged"] > 0

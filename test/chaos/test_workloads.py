@@ -1,5 +1,5 @@
 """The checks of the workloads, on records made by hand."""
-from . import accounts, bookings, daybook, dossiers, grants, invoices, memos, migrations, payrolls, tills, users
+from . import accounts, bookings, cashiers, daybook, dossiers, grants, invoices, memos, migrations, payrolls, tills, users
 from .checker import check_endings
 from .connection import Lost, Refused, Silent
 from .history import ACKNOWLEDGED, REFUSED, UNKNOWN
@@ -146,3 +146,18 @@ def test_only_the_head_of_a_failed_pipeline_lasts():
     assert not found(["a"], "create") and not found([], "create", "drop")
     assert found([], "create") == found(["a"], "create", "drop") == {"acknowledged but lost"}
     assert found(["a"], "create", count=memos.MEMOS + 1) == {"refused but visible"}
+
+
+def test_a_payment_without_a_key_runs_once_and_in_its_order():
+    def found(slips, *steps):
+        return {violation.kind for violation in cashiers.check([during(0, 1, *steps)], slips)}
+
+    overdrawn, deposit = [1, 8, -2, REFUSED, "23514"], [1, 9, 3, ACKNOWLEDGED, [[3, 1, 9]]]
+    assert not found({"9": "1"}, overdrawn, deposit, [1, 10, 1, UNKNOWN, "08007"])
+    assert found({"9": "2"}, deposit) == {"applied twice"}
+    assert found({}, deposit) == {"acknowledged but lost"}
+    assert found({"8": "1", "9": "1"}, overdrawn, deposit) == {"refused but visible"}
+    assert found({"8": "1", "9": "1"}, [1, 8, -2, ACKNOWLEDGED, [[1, 2, 8]]], deposit) == {"wrong answer"}
+    assert found({"9": "1"}, deposit, overdrawn) == {"wrong answer"}
+    assert found({}, [1, 8, 1, REFUSED, "40001"]) == {"whole transaction given up"}
+    assert found({}, ["cut off", "57P01"]) == {"connection lost"}

@@ -11,6 +11,7 @@ from . import (
     accounts,
     bookings,
     cargo,
+    cashiers,
     clients,
     daybook,
     dialogues,
@@ -43,7 +44,7 @@ WORKLOADS = {"accounts": accounts, "cargo": cargo, "savings": savings, "users": 
              "tariffs": tariffs, "lockers": lockers, "receipts": receipts, "revocations": revocations,
              "bookings": bookings, "dossiers": dossiers, "grants": grants, "tills": tills, "payrolls": payrolls, "memos": memos,
              "daybook": daybook, "feed": feed, "invoices": invoices, "retention": retention, "stocktaking": stocktaking,
-             "migrations": migrations}
+             "cashiers": cashiers, "migrations": migrations}
 _USUAL_PATIENCE_S = 40
 _CRASH = re.compile(r".*(Sanitizer|runtime error:|check failed|terminate called).*", re.IGNORECASE)
 
