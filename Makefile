@@ -9,7 +9,7 @@ PYTEST = $(PYTHON) -m pytest test -q -n $(WORKERS) --junit-xml '$(RESULTS)'
 .NOTPARALLEL:
 .PHONY: all bench chaos demo demo-zones lists profile package packages all-packages simulate fuzz clean
 .PHONY: test check sanitize lint quick-lint tidy programs address-programs thread-programs
-.PHONY: unit-test simulation-test address-test thread-test cluster-test differential-test timing-test cluster-check
+.PHONY: unit-test simulation-test address-test thread-test cluster-test differential-test gateway-test timing-test cluster-check
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -49,6 +49,7 @@ chaos: all-packages all
 	test/chaos/run random --seeds 31 32 --seconds 180 --page-stores 2 --compound --workloads accounts daybook stocktaking migrations $(RANDOM_FLAGS) || status=1; \
 	test/chaos/run random --seeds 33 34 --seconds 180 --page-stores 3 --lasting --operators --workloads tariffs lockers receipts revocations $(RANDOM_FLAGS) || status=1; \
 	test/chaos/run random --seeds 35 36 --seconds 180 --zones --workloads invoices accounts $(RANDOM_FLAGS) || status=1; \
+	test/chaos/run random --seeds 37 38 39 --seconds 180 --gateways --workloads cashiers accounts $(RANDOM_FLAGS) || status=1; \
 	test/chaos/planted_bugs/run $(PLANTED_BUGS) || status=1; \
 	test/chaos/run limits $(LIMITS_FLAGS) || status=1; \
 	exit $$status
@@ -84,6 +85,10 @@ cluster-test: programs
 # Apart from the fault tests, and with one cluster for each file.
 differential-test: programs
 	SPILLWAY_SEEDS=$${SPILLWAY_SEEDS:-10} $(subst pytest test,pytest test/differential,$(PYTEST)) --dist loadfile -m 'not timing'
+
+# The tests of clients and the differential tests once more, through a gateway.
+gateway-test: programs
+	THROUGH_GATEWAY=1 $(subst pytest test,pytest test/clients test/differential,$(PYTEST)) --dist loadfile -m 'not timing'
 
 cluster-check: programs
 	$(PYTEST) -m 'not timing and not slow'

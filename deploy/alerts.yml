@@ -40,6 +40,23 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Storage node {{ $labels.node }} lags the log, so new commits are on one disk fewer."}
 
+      - alert: SpillwayGatewayCutOff
+        expr: spillway_gateway_live_links == 0 and on (job) max by (job) (spillway_leading) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Gateway {{ $labels.instance }} does not reach the primary, so its clients wait."}
+
+      - alert: SpillwayGatewayRefusesClients
+        expr: increase(spillway_gateway_refusals_total[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Gateway {{ $labels.instance }} keeps turning clients away."}
+
+      - alert: SpillwayCommitsInDoubt
+        expr: increase(spillway_gateway_closed_clients_total{request="in_doubt"}[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Gateway {{ $labels.instance }} has closed clients that cannot know if their requests committed."}
+
       - alert: SpillwayClocksDisagree
         expr: spillway_clocks_disagree == 1
         for: 1m

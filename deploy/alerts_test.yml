@@ -17,6 +17,19 @@ tests:
           - exp_labels: {job: spillway-b, severity: page}
             exp_annotations: {summary: "No database node of spillway-b leads, so no transaction runs."}
 
+  - name: a gateway without links pages only if there is a primary to reach
+    interval: 15s
+    input_series:
+      - {series: 'spillway_gateway_live_links{job="spillway", instance="shop"}', values: 4 0 0 0 0 0}
+      - {series: 'spillway_leading{job="spillway", instance="a"}', values: 1 0 0 0 1 1}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: SpillwayGatewayCutOff, exp_alerts: []}
+      - eval_time: 75s
+        alertname: SpillwayGatewayCutOff
+        exp_alerts:
+          - exp_labels: {job: spillway, instance: shop, severity: page}
+            exp_annotations: {summary: "Gateway shop does not reach the primary, so its clients wait."}
+
   - name: a session that blocks others pages by number, while it lasts
     interval: 15s
     input_series:

@@ -39,8 +39,8 @@ def test_the_working_day_runs_and_leaves_the_books_balanced(tmp_path):
 
 def test_the_demo_runs_to_its_end(tmp_path):
     with PortBlock() as ports:
-        done = subprocess.run([ROOT / "tools" / "demo", f"--dir={tmp_path}/demo", f"--port={ports.first}", f"--scale={SCALE}", "--seconds=3"],
+        done = subprocess.run([ROOT / "tools" / "demo", f"--dir={tmp_path}/demo", f"--port={ports.first}", f"--scale={SCALE}", "--seconds=4"],
                               capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
-    assert "kill -9 memory-1" in done.stdout and "They balance" in done.stdout
+    assert "kill -9 memory-1" in done.stdout and "kill -9 database-0" in done.stdout and "They balance" in done.stdout
     assert run_spillway("status", "--dir", tmp_path / "demo").stdout.startswith("Not serving")

@@ -8,7 +8,8 @@ import pytest
 
 from harness import ROOT, SPILLWAY
 
-TARGETS = {"quick-lint", "tidy", "programs", "cluster-test", "differential-test", "timing-test", "address-programs", "thread-programs"}
+TARGETS = {"quick-lint", "tidy", "programs", "cluster-test", "differential-test", "gateway-test",
+           "timing-test", "address-programs", "thread-programs"}
 BUILDS = ("build", "build-address", "build-thread")
 LABELS = {"unit": "", "seeds": "cluster_seeds", "more-seeds": "cluster_seeds;slow"}
 TESTS = {f"{build}/{name}" for build in BUILDS for name in LABELS}
@@ -50,7 +51,8 @@ def test_the_full_run_of_the_sanitizers_leaves_out_no_test(tmp_path):
 
 
 @pytest.mark.parametrize("failing, left_out", [
-    ("quick-lint", set()), ("tidy", set()), ("cluster-test", {"differential-test"}), ("timing-test", set()), ("build/unit", set()),
+    ("quick-lint", set()), ("tidy", set()), ("cluster-test", {"differential-test", "gateway-test"}), ("timing-test", set()),
+    ("build/unit", set()),
     ("build/more-seeds", set()), ("thread-programs", {"build-thread/unit"}), ("programs", EVERYTHING - {"quick-lint", "programs"})])
 def test_a_failure_is_repeated_at_the_end_and_stops_only_what_needs_it(tmp_path, failing, left_out):
     done, ran = run_with_steps_that_do_nothing(tmp_path, 32, failing)

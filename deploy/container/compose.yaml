@@ -16,6 +16,7 @@ services:
       - database:/volumes/database
       - storage:/volumes/storage
       - memory:/volumes/memory
+      - gateway:/volumes/gateway
       - storage-a:/volumes/storage-a
       - storage-b:/volumes/storage-b
       - storage-c:/volumes/storage-c
@@ -91,6 +92,15 @@ services:
     volumes: ["storage:/etc/spillway:ro", "storage-c:/var/lib/spillway"]
     networks: {default: {ipv4_address: 172.30.0.31}}
 
+  gateway:
+    <<: *node
+    command: >-
+      spillway gateway --config /etc/spillway/spillway.toml --secret-file /etc/spillway/role.key
+      --name gateway --listen 172.30.0.40:7400 --clients 172.30.0.40:5432 --workers 2
+    volumes: ["gateway:/etc/spillway:ro"]
+    networks: {default: {ipv4_address: 172.30.0.40}}
+    ports: ["127.0.0.1:5435:5432"]
+
   admin:
     image: spillway
     profiles: [tools]
@@ -108,6 +118,7 @@ volumes:
   database:
   storage:
   memory:
+  gateway:
   storage-a:
   storage-b:
   storage-c:

@@ -30,7 +30,7 @@ def test_the_compose_file_makes_a_cluster_that_outlives_a_zone(tmp_path):
     def status():
         return json.loads(subprocess.run(command("admin", "--json"), capture_output=True, text=True, check=False).stdout or "{}")
 
-    def connect():
+    def connect(dsn):
         password = (tmp_path / "administrator/password").read_text().strip()
         return eventually(lambda: psycopg.connect(dsn, password=password), tolerate=psycopg.OperationalError)
 
@@ -45,14 +45,16 @@ def test_the_compose_file_makes_a_cluster_that_outlives_a_zone(tmp_path):
                 subprocess.run(["ip", "address", "add", service["networks"]["default"]["ipv4_address"], "dev", "lo"], check=True)
                 nodes[name] = cleanup.enter_context(subprocess.Popen(command(name)))
                 cleanup.callback(nodes[name].kill)
-        eventually(lambda: (now := status()).get("health") == "healthy" and len(now["nodes"]) == 7)
+        eventually(lambda: (now := status()).get("health") == "healthy" and len(now["nodes"]) == 8)
         dsn = status()["dsn"]
-        with connect() as connection:
+        through_gateway = cleanup.enter_context(connect(status()["gateway_dsn"]))
+        with connect(dsn) as connection:
             connection.execute("CREATE TABLE t (id int); INSERT INTO t VALUES (7)")
 
         zone = next(node["name"][-1] for node in status()["nodes"] if node["role"] == "primary")
         for role in "database", "storage", "memory":
             nodes[f"{role}-{zone}"].kill()
             nodes[f"{role}-{zone}"].wait()
-        with connect() as connection:
+        with connect(dsn) as connection:
             assert connection.execute("UPDATE t SET id = id + 1 RETURNING id").fetchall() == [(8,)]
+        assert through_gateway.execute("SELECT id FROM t").fetchall() == [(8,)]

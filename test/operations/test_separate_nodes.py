@@ -50,7 +50,7 @@ def test_the_links_in_the_packaged_documents_work(packages):
 def test_the_deb_runs_the_demo_by_itself(packages, tmp_path):
     subprocess.run(["dpkg-deb", "--extract", next(packages.glob("*.deb")), tmp_path], check=True)
     ports = PortBlock()
-    demo = subprocess.run([tmp_path / "usr/bin/spillway-demo", "--scale=65536", "--seconds=3", f"--port={ports.first}"],
+    demo = subprocess.run([tmp_path / "usr/bin/spillway-demo", "--scale=65536", "--seconds=4", f"--port={ports.first}"],
                           cwd=tmp_path, capture_output=True, text=True,
                           preexec_fn=lambda: os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4]))
     ports.release()

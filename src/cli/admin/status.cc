@@ -29,6 +29,7 @@ std::string paint(std::string_view text, NodeState state, bool in_colour) {
 
 std::string format_holding(const Finding& node) {
   if (node.is_primary) return format_size(node.status.counters.local_cache_bytes) + " cached";
+  if (node.record.kind == NodeKind::gateway) return fmt::format("{} clients", node.status.clients);
   if (node.record.kind == NodeKind::storage) {
     return format_size(node.status.held_bytes) + (node.record.keeps_log ? " on disk" : " on disk, no log");
   }

@@ -118,6 +118,7 @@ struct NodeStatus {
   uint64_t resident_bytes = 0;
   uint64_t held_bytes = 0;       // Of pages, on a memory or storage node.
   int64_t free_disk_bytes = -1;  // Of a storage node, once it has measured that.
+  uint64_t clients = 0;          // Of a gateway.
 
   std::vector<std::string> removed_nodes;  // Of a database node. They may still run, and be listed in etcd.
   size_t roster_size = 0;                  // Of a database node, too: how many nodes it knows, but for those.
@@ -145,6 +146,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 counters, commit_p99_ms, outlined_pages, verified_pages,
                                                 memory_links, log_links, store_links, removed_nodes,
                                                 roster_size, orders, locks, forgotten_nodes, free_disk_bytes,
-                                                capacity, is_warm, backlog, is_abridged)
+                                                capacity, is_warm, backlog, is_abridged, clients)
 
 }  // namespace spillway::cluster

@@ -384,6 +384,7 @@ Json describe(const Survey& survey) {
                      {"capacity_bytes", node.record.capacity_bytes}});
     if (node.record.kind == NodeKind::database || node.record.kind == NodeKind::gateway)
       nodes.back()["client_address"] = node.record.address_for_clients();
+    if (node.record.kind == NodeKind::gateway) nodes.back()["clients"] = node.status.clients;
     if (node.record.kind == NodeKind::database) {
       if (node.record.readers.port != 0)
         nodes.back()["read_address"] = node.record.reachable(node.record.readers);

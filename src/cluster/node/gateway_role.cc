@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/readings.h"
 #include "cluster/registry/registry.h"
 #include "gateway/gateway.h"
 
@@ -32,7 +33,8 @@ class GatewayRole final : public Role {
 
   NodeStatus status() const override {
     return {.state = gateway_->has_primary() ? NodeState::up : NodeState::catching_up,
-            .trouble = gateway_->trouble()};
+            .trouble = gateway_->trouble(),
+            .clients = Readings(*gateway_).level("gateway_clients")};
   }
   void report(MetricsVisitor& visitor) const override { gateway_->report(visitor); }
   io::ChannelServer& server() const override { return *server_; }
@@ -73,8 +75,8 @@ Result<std::unique_ptr<Role>> start_gateway_role(io::Environment& environment, c
   ASSIGN_OR_RETURN(auto listener, environment.network().listen_shared(node.self.address));
   auto role = std::make_unique<GatewayRole>(environment, node, settings.databases, std::move(listener));
   gateway::Options options = settings.options;
-  options.cluster = node.cluster;
   options.name = node.self.name;
+  options.cluster = node.cluster;
   options.listen = node.self.clients;
   RETURN_IF_ERROR(role->start(environment, std::move(options)));
   return role;
