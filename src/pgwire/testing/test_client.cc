@@ -1,8 +1,14 @@
 #include "pgwire/testing/test_client.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "base/testing/status_matchers.h"
+#include "io/crypto.h"
 #include "sql/types/codecs/big_endian.h"
 
 namespace spillway::pgwire {
@@ -34,6 +40,20 @@ std::string row_values(Bytes body) {
     value = size < 0 ? "NULL" : decoder.get_raw(size);
   }
   return fmt::to_string(fmt::join(values, ","));
+}
+
+// The challenge is "r=nonce,s=salt,i=iterations".
+std::string prove(std::string_view password, std::string_view greeting, const std::string& challenge) {
+  const std::vector<std::string> fields = absl::StrSplit(challenge, ',');
+  std::string salt;
+  CHECK(absl::Base64Unescape(fields.at(1).substr(2), &salt));
+  const io::Digest stretched = io::pbkdf2_sha256(password, salt, std::stoi(fields.at(2).substr(2)));
+  const io::Digest key = io::hmac_sha256(bytes_of(stretched), "Client Key");
+  const std::string answer = "c=biws," + fields[0];
+  io::Digest proof = io::hmac_sha256(bytes_of(io::sha256(bytes_of(key))),
+                                     fmt::format("{},{},{}", greeting, challenge, answer));
+  std::ranges::transform(proof, key, proof.begin(), std::bit_xor<char>());
+  return answer + ",p=" + to_base64(bytes_of(proof));
 }
 
 }  // namespace
@@ -125,6 +145,23 @@ std::string TestClient::summarise(char type, Bytes body) {
 std::string TestClient::log_in(std::string_view value, std::string_view parameter) {
   send(startup_packet(value, parameter));
   const std::string answer = replies();
+  return answer.ends_with("Z(I)") ? "ready" : answer;
+}
+
+std::string TestClient::log_in_with(std::string_view password, Bytes packet, io::Duration patience) {
+  constexpr std::string_view greeting = "n=,r=nonce";
+  constexpr size_t bytes_before_a_challenge = 5;
+  std::string first = terminated("SCRAM-SHA-256");
+  append_big_endian<uint32_t>(first, greeting.size() + 3);
+  send(packet);
+  for (const bool is_challenge : {false, true}) {
+    const Result<std::string> request = next_message(patience);
+    if (!request.ok()) return "closed";
+    if (!request->starts_with('R')) return summarise(request->front(), Bytes(*request).substr(1));
+    send(frame('p', is_challenge ? prove(password, greeting, request->substr(bytes_before_a_challenge))
+                                 : fmt::format("{}n,,{}", first, greeting)));
+  }
+  const std::string answer = replies(patience);
   return answer.ends_with("Z(I)") ? "ready" : answer;
 }
 

@@ -37,6 +37,8 @@ class TestClient {
   std::string drain();
 
   std::string log_in(std::string_view value = "", std::string_view parameter = "options");
+  // The same, with SCRAM.
+  std::string log_in_with(std::string_view password, Bytes packet, io::Duration patience);
   std::string query(std::string_view text);
   // What to send, on another connection, to cancel this one's statement.
   std::string cancel_packet() const;

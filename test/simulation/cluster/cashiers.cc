@@ -57,9 +57,8 @@ Result<pgwire::TestClient> Cashiers::connect(const NodeMachine& gateway) {
   ASSIGN_OR_RETURN(std::unique_ptr<io::Socket> socket,
                    machine_.network().connect({gateway.name(), Cluster::client_port}, io::after(300ms)));
   pgwire::TestClient client(std::move(socket));
-  client.send(pgwire::startup_packet());
-  const std::string replies = client.replies(10s);
-  if (!replies.ends_with("Z(I)")) return Status(Code::unavailable, replies);
+  const std::string replies = client.log_in_with(Cluster::password, pgwire::startup_packet(), 10s);
+  if (replies != "ready") return Status(Code::unavailable, replies);
   return client;
 }
 

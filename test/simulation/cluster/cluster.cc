@@ -170,7 +170,9 @@ NodeMachine& Cluster::add_database_node() {
          .local_cache_bytes = setup_.local_cache_bytes,
          .storage_nodes = keepers,
          .keeper_count = setup_.keepers,
-         .clients = {.listen = {"127.0.0.1", client_port}},
+         .clients = {.listen = {"127.0.0.1", client_port},
+                     .password = setup_.has_gateways ? password : "",
+                     .allows_plain_text = true},
          .log_tail_bytes = setup_.log_tail_bytes,
          .limits = setup_.limits,
          .embedded_client =

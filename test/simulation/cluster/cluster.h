@@ -21,6 +21,8 @@ class Cluster {
   using Nodes = std::vector<NodeMachine*>;
   static constexpr uint16_t client_port = 5432;
   static constexpr uint16_t read_port = 5433;
+  // Only in a run with gateways, which a node without one would refuse.
+  static constexpr const char* password = "0123456789abcdef0123456789abcdef";
 
   Cluster(io::Simulation& simulation, const Setup& setup, Bank& bank);
   ~Cluster();

@@ -114,8 +114,13 @@ Status SqlClients::connect(Session& session) {
     Result<std::unique_ptr<io::Socket>> socket = machine_.network().connect(address, io::after(300ms));
     if (!socket.ok()) continue;
     pgwire::TestClient& client = session.connection.emplace(*std::move(socket));
-    if ((session.replicates ? client.log_in("database", "replication") : client.log_in()) == "ready")
-      return {};
+    const auto [value, parameter] =
+        session.replicates ? std::pair("database", "replication") : std::pair("", "options");
+    const std::string answer =
+        gateways_.exist()
+            ? client.log_in_with(Cluster::password, pgwire::startup_packet(value, parameter), 1s)
+            : client.log_in(value, parameter);
+    if (answer == "ready") return {};
   }
   session.connection.reset();
   return error(Code::unavailable, "no node lets a client in");
