@@ -28,6 +28,7 @@ def _draw_payments(dialogue: Dialogue, count: int) -> list[tuple[int, int, int]]
         dialogue.ask(f"INSERT INTO cashier_till VALUES ({dialogue.token})")
         _tills[dialogue.connection] = dialogue.token, [dialogue.connection.prepare(text) for text in _STATEMENTS]
     till, _ = _tills[dialogue.connection]
+    dialogue.may_commit()
     return [(till, dialogue.token * _MOST_IN_FLIGHT + place, dialogue.random.randint(-4, 3)) for place in range(count)]
 
 
@@ -55,6 +56,7 @@ def pay_whole(dialogue: Dialogue) -> None:
         _note(dialogue, payment, answers[len(begin) + 1])
     except (Lost, Refused) as failure:
         _note(dialogue, payment, failure)
+        raise
 
 
 def pay_in_flight(dialogue: Dialogue) -> None:
@@ -72,6 +74,7 @@ def pay_in_steps(dialogue: Dialogue) -> None:
         _note(dialogue, payment, answers[2])
     except (Lost, Refused) as failure:
         _note(dialogue, payment, failure)
+        raise
 
 
 CLIENTS = 12 * [([pay_whole, pay_whole, pay_in_flight, pay_in_steps], 0.002)]

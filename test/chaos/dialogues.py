@@ -23,8 +23,12 @@ class Dialogue:
         """The rows of the last one."""
         return self.connection.run(statements, pipelined=self.random.random() < 0.5)[-1]
 
-    def commit(self):
+    def may_commit(self):
+        """For a story that commits by other means than `commit`."""
         self._is_committing = True
+
+    def commit(self):
+        self.may_commit()
         self.ask("COMMIT")
 
     def tell(self, story):

@@ -73,7 +73,7 @@ def test_batches_and_their_feed_hold_while_pages_move(tmp_path):
 
 def test_no_payment_runs_twice_through_gateways_whoever_fails(tmp_path):
     faults = ["lose_replies_and_then_the_primary", "lose_replies_to_gateway", "freeze_primary", "kill_gateway"]
-    assert run_faults(tmp_path, faults, "--gateways", "--workloads", "cashiers")["cashiers"]
+    assert run_faults(tmp_path, faults, "--gateways", "--workloads", "cashiers")["cashiers"]["acknowledged"] > 0
 
 
 @pytest.mark.slow
