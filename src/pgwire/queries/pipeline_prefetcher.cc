@@ -8,11 +8,14 @@ namespace spillway::pgwire {
 void PipelinePrefetcher::look_through(Bytes messages) {
   Bytes rest = messages;
   size_t binds = 0;
+  std::optional<Bytes> after_sync;
   while (binds < sql::statements_ahead) {
     const std::optional<Message> message = take_message(rest);
     if (!message) break;
     if (message->type == 'B') ++binds;
+    if (message->type == 'S' && binds > 1) after_sync = rest;
   }
+  if (binds == sql::statements_ahead && after_sync) rest = *after_sync;  // As PR4 in pipeline_runner.h.
   unseen_bytes_ = rest.size();
   has_fetched_ = binds > 1;  // A statement that is alone fetches its pages itself.
   if (!has_fetched_) return;

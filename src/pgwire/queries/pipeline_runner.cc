@@ -92,6 +92,11 @@ void PipelineRunner::fetch(sql::Session& session) {
 
 sql::Failure PipelineRunner::run_next(sql::Session& session, Responder& responder, Inbox& inbox) {
   prepared_.close_portal("");
+  if (steps_.size() > usual_steps) {  // They were decoded before the wait. This asks for about two records.
+    preload(&steps_[next_], 2 * usual_steps * sizeof(Step));
+    preload(inbox.unread().data(), 12 * cache_line_bytes);
+    pipeline_.preload_from(next_);
+  }
   sql::Failure failed;
   do {
     inbox.skip(steps_[next_].message_bytes);

@@ -44,6 +44,8 @@ class PipelineRunner {
   bool has_come_to_torn_request() const { return is_torn_ && next_ == steps_.size(); }  // PR5.
 
  private:
+  static constexpr size_t usual_steps = 6;
+
   struct Step {
     const sql::Statement* statement;
     Formats result_formats;
@@ -60,7 +62,7 @@ class PipelineRunner {
   size_t next_ = 0;
   bool has_stopped_short_ = false;
   bool is_torn_ = false;
-  absl::InlinedVector<Step, 6> steps_;
+  absl::InlinedVector<Step, usual_steps> steps_;
   sql::Pipeline pipeline_;
 };
 

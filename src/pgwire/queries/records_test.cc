@@ -45,19 +45,33 @@ TEST(Records, EachIsATransactionOfItsOwnAndAFailureSparesTheOthers) {
   });
 }
 
-TEST(Records, TheyWaitForTheirMissesTogether) {
-  with_statements([](TestServer& server, TestClient& client) {
+// Of the misses of 150 requests, each of which looks up a cold row with that statement.
+double overlap_of(std::string_view lookup) {
+  double overlap = 0;
+  with_statements([&](TestServer& server, TestClient& client) {
+    client.query(
+        "CREATE FUNCTION look(key int, note jsonb) RETURNS int LANGUAGE plpgsql AS $$ DECLARE got int; "
+        "BEGIN SELECT id INTO got FROM t WHERE id = key; RETURN got; END $$");
     client.query("INSERT INTO t SELECT n, repeat('p', 1500) FROM generate_series(0, 19999) AS n");
     client.query("SELECT count(*) FROM t");  // It leaves the inner nodes in the cache.
+    client.send(parse_message("look", lookup) + record("look", 19'999));
+    client.replies();
     std::string requests;
-    for (int id = 0; id < 150; ++id) requests += record("find", id * 30);
-    const double overlap = server.database.storage().overlap_of_reads([&] {
+    for (int id = 0; id < 150; ++id) requests += record("look", id * 30);
+    overlap = server.database.storage().overlap_of_reads([&] {
       client.send(requests);
       for (int id = 0; id < 150; ++id)
         ASSERT_EQ(client.replies(), fmt::format("2 D({}) C(SELECT 1) Z(I)", id * 30));
     });
-    EXPECT_GT(overlap, 10);
   });
+  return overlap;
+}
+
+TEST(Records, TheyWaitForTheirMissesTogether) { EXPECT_GT(overlap_of("SELECT id FROM t WHERE id = $1"), 10); }
+
+TEST(Records, SoDoCallsOfAFunction) {
+  EXPECT_GT(overlap_of("SELECT look($1, to_jsonb(now()))"), 10);
+  EXPECT_GT(overlap_of("SELECT * FROM look($1::bigint::int, NULL)"), 10);
 }
 
 TEST(Records, TheirAnswersLeaveTogetherUnlessOneIsSlow) {

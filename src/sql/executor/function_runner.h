@@ -2,8 +2,10 @@
 // each session has lies above this layer, in sql/procedural.
 #pragma once
 
+#include <optional>
 #include <span>
 
+#include "sql/catalog/schema.h"
 #include "sql/catalog/stored_function.h"
 #include "sql/catalog/table.h"
 #include "sql/executor/spilling_list.h"
@@ -13,6 +15,7 @@
 namespace spillway::sql {
 
 class Execution;
+class KeyBatch;
 
 // All that one statement has changed in a table by one kind of event, as the bytes of records.
 struct TransitionRows {
@@ -53,6 +56,10 @@ class FunctionRunner {
 
   // The result lies in the arena.
   virtual Value call(const Invocation& invocation, Arena& arena) = 0;
+  // Only a hint, ahead of a call that was planned for that version of the schema. True if those are all the keys
+  // that the call would fetch on entry. It knows them only once the session has made such a call.
+  virtual bool add_keys_on_entry(const StoredFunction& function, SchemaVersion version,
+                                 std::span<const std::optional<Value>> arguments, KeyBatch& keys) const = 0;
   // How many triggers are running, one inside the other.
   virtual int trigger_depth() const = 0;
   // That of the innermost running function. Null if that is no trigger's.

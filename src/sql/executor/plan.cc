@@ -4,6 +4,7 @@
 
 #include "sql/catalog/renamed_labels.h"
 #include "sql/catalog/user_type.h"
+#include "sql/executor/function_runner.h"
 
 namespace spillway::sql {
 namespace {
@@ -24,6 +25,16 @@ struct ParameterEvaluation {
 void Plan::add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const {
   ParameterEvaluation evaluation(parameters);
   for (const KeyHint& hint : hints) hint.add_to(keys, evaluation.context, *this);
+}
+
+bool Plan::add_keys_of_call_to(KeyBatch& keys, std::span<const Value> parameters,
+                               const FunctionRunner& functions) const {
+  ParameterEvaluation evaluation(parameters);
+  absl::InlinedVector<std::optional<Value>, 8> arguments;
+  for (const Expression* argument : call_hint.arguments)
+    arguments.push_back(argument == nullptr ? std::nullopt
+                                            : std::optional(argument->evaluate(evaluation.context)));
+  return functions.add_keys_on_entry(*call_hint.function, schema->version(), arguments, keys);
 }
 
 std::vector<Type> Plan::declared_parameter_types() const {

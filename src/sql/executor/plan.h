@@ -25,6 +25,7 @@
 namespace spillway::sql {
 
 struct StoredFunction;
+class FunctionRunner;
 class OperationList;
 class PartitionMap;
 class SystemCatalog;
@@ -36,8 +37,18 @@ struct DomainParameter {
   const Expression* check;  // It fails if the value does not fit the domain.
 };
 
+// A call of a stored function, whose own keys may follow from the parameters.
+struct CallHint {
+  const StoredFunction* function = nullptr;
+  std::vector<const Expression*> arguments;  // Null for those that cannot be known ahead.
+};
+
 struct Plan : std::enable_shared_from_this<Plan> {
   void add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const;
+  bool has_hints() const { return !hints.empty() || call_hint.function != nullptr; }
+  // False unless those are all the keys that the function would fetch on entry.
+  bool add_keys_of_call_to(KeyBatch& keys, std::span<const Value> parameters,
+                           const FunctionRunner& functions) const;
 
   // Whether the parts that would be constants, if the parameters were, can be computed without an error.
   bool folds_cleanly(std::span<const Value> parameters) const;
@@ -93,7 +104,8 @@ struct Plan : std::enable_shared_from_this<Plan> {
   std::vector<const Expression*> foldable;
   std::vector<std::shared_ptr<PartitionMap>> partition_maps;  // Of the partitioned tables that it uses.
   std::vector<KeyHint> hints;                                 // Known from the parameters alone.
-  std::vector<uint32_t> hinted_parameters;                    // Those that the hints use.
+  CallHint call_hint;
+  std::vector<uint32_t> hinted_parameters;  // Those that the hints use.
   std::string_view writes_as;  // "UPDATE" and the like, if a read-only transaction must refuse it.
   bool changes_rows = false;   // It has an INSERT, UPDATE, DELETE or MERGE.
   bool needs_view = false;

@@ -147,6 +147,7 @@ class SessionState final : public FunctionHost {
   Cursors cursors;
   bool is_in_loop_over_write = false;  // Of PL/pgSQL.
   ObjectId refreshed_view{};           // The materialized one that its statements may write for now.
+  ObjectId fetched_function{};         // The keys on entry of its next call have been fetched.
   uint64_t writing_statements = 0;     // How many have started.
   TransactionBlock block;
   mutable SessionRights rights;             // Asking it fills its caches.

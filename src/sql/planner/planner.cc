@@ -220,16 +220,35 @@ bool Planner::hint(const KeyHint& place) {
       [](const Expression& value) { return is_safe_to_look_ahead(value) && !value.depends_on.columns; });
   if (known.is_empty() || plan_.hints.size() == lookahead) return false;
 
-  std::vector<uint32_t>& parameters = plan_.hinted_parameters;
-  for (const Expression* value : known.expressions()) {
-    sql::visit(*value, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::parameter && std::ranges::count(parameters, node.index) == 0) {
-        parameters.push_back(node.index);
-      }
-      return true;
-    });
-  }
+  for (const Expression* value : known.expressions()) hint_parameters_of(*value);
   return plan_.hints.emplace_back(std::move(known)).is_whole_key;
+}
+
+// Of several calls the last counts, which is the outermost. A document or a list is seldom a key, and dear to read twice.
+void Planner::hint_call(const StoredFunction& function, Expressions inputs) {
+  if (variables() != nullptr || function.element) return;
+  CallHint hint{&function};
+  bool has_parameter = false;
+  for (const Expression* input : inputs) {
+    const Type type = input->type;
+    const bool is_simple = !type.is_array && !type.has_named_rows() && !is_json(type);
+    const bool is_known = is_simple && is_safe_to_look_ahead(*input) && !input->depends_on.columns;
+    hint.arguments.push_back(is_known ? input : nullptr);
+    if (is_known) has_parameter |= hint_parameters_of(*input);
+  }
+  if (has_parameter) plan_.call_hint = std::move(hint);
+}
+
+bool Planner::hint_parameters_of(const Expression& value) {
+  std::vector<uint32_t>& parameters = plan_.hinted_parameters;
+  bool has_any = false;
+  sql::visit(value, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::parameter) return true;
+    has_any = true;
+    if (std::ranges::count(parameters, node.index) == 0) parameters.push_back(node.index);
+    return true;
+  });
+  return has_any;
 }
 
 const SystemRelation* Planner::find_system_relation(const ast::ObjectName& name) const {

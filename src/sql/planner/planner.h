@@ -170,6 +170,7 @@ class Planner final : public EnumCatalog, public RowTypes {
 
   // Has this place prefetched, as far as it is known from the parameters alone.
   bool hint(const KeyHint& place);  // True if the whole key will be fetched.
+  void hint_call(const StoredFunction& function, Expressions inputs);
 
   // Outermost first.
   std::vector<EnclosingQuery>& enclosing_queries() { return enclosing_queries_; }
@@ -183,6 +184,7 @@ class Planner final : public EnumCatalog, public RowTypes {
   std::vector<CommonTableName>& common_tables() { return common_tables_; }
 
  private:
+  bool hint_parameters_of(const Expression& value);  // False if it has none.
   struct Reading {
     RequirementId requirement;
     Slot first;

@@ -247,6 +247,7 @@ const Expression* make_stored_call(const StoredFunction& function, const ast::Fu
   plan.calls_functions = true;
   plan.needs_view |= function.volatility == Volatility::stable;
   note_call_in_view(function, call, arguments, planner);
+  planner.hint_call(function, inputs);
   // PostgreSQL computes such a call when it plans it, and keeps the plans of a function for the session.
   const bool is_constant =
       function.volatility == Volatility::immutable && !function.returns_set &&

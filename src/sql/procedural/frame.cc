@@ -80,16 +80,12 @@ Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation,
 
 // As for a pipeline: the misses of all statements overlap, and none happens while a row is locked.
 void Frame::fetch_keys_on_entry() {
+  const ObjectId function = parsed_.function.id;
+  has_fetched_keys_ = function != ObjectId{} && std::exchange(session_.fetched_function, {}) == function;
+  if (has_fetched_keys_) return;
   KeyBatch keys(session_.transaction);
-  size_t count = 0;
-  for (size_t id = 0; id < parsed_.program.fragments.size() && count < lookahead; ++id) {
-    const FragmentPlan* planned = plans_->plans_of(static_cast<FragmentId>(id));
-    if (planned == nullptr || !planned->is_fetched_on_entry) continue;
-    planned->plan->add_hints_to(keys, values_);
-    count += planned->plan->hints.size();
-  }
+  has_fetched_keys_ = plans_->add_keys_on_entry(keys, values_);
   keys.fetch();
-  has_fetched_keys_ = count < lookahead;
 }
 
 bool Frame::has_outdated_row(VariableId id, const Schema& earlier) const {

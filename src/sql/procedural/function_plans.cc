@@ -40,6 +40,21 @@ void FunctionPlans::try_add(FragmentId fragment, std::unique_ptr<FragmentPlan>& 
                                                std::memory_order_release);
 }
 
+bool FunctionPlans::add_keys_on_entry(KeyBatch& keys, std::span<const Value> variables,
+                                      std::span<const VariableId> unknown) const {
+  size_t count = 0;
+  bool has_all = true;
+  for (size_t id = 0; id < newest_.size() && count < lookahead; ++id) {
+    const FragmentPlan* planned = plans_of(static_cast<FragmentId>(id));
+    if (planned == nullptr || !planned->is_fetched_on_entry) continue;
+    const std::vector<uint32_t>& needed = planned->plan->hinted_parameters;
+    has_all &= std::ranges::find_first_of(needed, unknown) == needed.end();
+    planned->plan->add_hints_to(keys, variables);
+    count += planned->plan->hints.size();
+  }
+  return has_all && count < lookahead;
+}
+
 FunctionCache::Key FunctionCache::key_of(const Invocation& invocation) {
   const StoredFunction& function = invocation.function;
   const TriggerFiring* const firing = invocation.firing;

@@ -44,6 +44,9 @@ class FunctionPlans {
   // It leaves the plan with the caller if the fragment has many already.
   void try_add(FragmentId fragment, std::unique_ptr<FragmentPlan>& plan);
   bool has_keys_on_entry() const { return has_keys_on_entry_.load(std::memory_order_relaxed); }
+  // False if it has left some out: they are too many, or need one of the variables that are `unknown`.
+  bool add_keys_on_entry(KeyBatch& keys, std::span<const Value> variables,
+                         std::span<const VariableId> unknown = {}) const;
 
  private:
   friend class FunctionCache;

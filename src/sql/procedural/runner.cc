@@ -60,6 +60,24 @@ Value Runner::call(const Invocation& invocation, Arena& arena) {
   return value;
 }
 
+bool Runner::add_keys_on_entry(const StoredFunction& function, SchemaVersion version,
+                               std::span<const std::optional<Value>> arguments, KeyBatch& keys) const {
+  const auto known = recent_.find(FunctionCache::Key(function.id, {}));
+  if (known == recent_.end() || !known->second->has_keys_on_entry()) return false;
+  const ParsedFunction& parsed = *known->second->parsed();
+  if (parsed.blank.schema->version() != version) return false;
+  absl::InlinedVector<Value, 16> variables(parsed.program.variables.size());
+  absl::InlinedVector<VariableId, 4> unknown;
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    if (arguments[i]) {
+      variables[parsed.program.inputs[i]] = *arguments[i];
+    } else {
+      unknown.push_back(parsed.program.inputs[i]);
+    }
+  }
+  return known->second->add_keys_on_entry(keys, variables, unknown);
+}
+
 Value Runner::run(const Invocation& invocation, Arena& arena) {
   check_stack_depth();
   Callee callee = admit(invocation);

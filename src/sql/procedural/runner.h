@@ -17,6 +17,8 @@ class Runner final : public FunctionRunner {
   Runner(SessionState& session, FunctionCache& shared) : session_(session), shared_(shared) {}
 
   Value call(const Invocation& invocation, Arena& arena) override;
+  bool add_keys_on_entry(const StoredFunction& function, SchemaVersion version,
+                         std::span<const std::optional<Value>> arguments, KeyBatch& keys) const override;
   int trigger_depth() const override { return trigger_depth_; }
   const TriggerFiring* firing() const override { return innermost_.firing; }
   const StoredFunction* running() const override { return innermost_.stored; }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <new>
 
+#include "base/preload.h"
+#include "sql/executor/session_state.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
 
@@ -20,7 +22,9 @@ constexpr io::Duration most_for_hints = std::chrono::milliseconds(5);
 
 void Pipeline::add(Statement& statement, std::span<const RawParameter> parameters) {
   calls_.push_back({&statement, static_cast<uint32_t>(raw_.size())});
-  hinted_calls_ += statement.plan().hints.empty() ? 0 : 1;
+  constexpr uint32_t statements_of_a_function = 3;
+  const Plan& plan = statement.plan();
+  hinted_calls_ += plan.call_hint.function != nullptr ? statements_of_a_function : plan.hints.empty() ? 0 : 1;
   for (const RawParameter& parameter : parameters) {
     raw_.push_back(parameter);
     values_.emplace_back();
@@ -37,6 +41,13 @@ void Pipeline::drop_unended_request() {
   calls_.resize(ended_calls_);
   raw_.resize(ended_parameters_);
   values_.resize(ended_parameters_);
+}
+
+void Pipeline::preload_from(size_t position) const {
+  const size_t first = calls_[position].first_parameter;
+  preload(&calls_[position], 12 * sizeof(Call));
+  preload(raw_.data() + first, 2 * usual_parameters * sizeof(RawParameter));
+  preload(values_.data() + first, 2 * usual_parameters * sizeof(Value));
 }
 
 size_t Pipeline::reserve_for(size_t times) {
@@ -61,13 +72,14 @@ bool Pipeline::is_batch_of_writes(bool is_in_block) const {
   for (const Call& call : calls_) {
     const Plan& plan = call.statement->plan();
     const bool writes_its_keys = plan.writes_as == "INSERT" || !plan.changed_rows.empty();
-    if (!plan.hints.empty() && (has_ended || !writes_its_keys)) return false;
+    if (plan.has_hints() && (has_ended || !writes_its_keys)) return false;
     has_ended |= plan.ends_failed_block || (call.ends_request && !is_in_block);
   }
   return true;
 }
 
-void Pipeline::gather_keys(KeyBatch& keys, const TimeContext& time) {
+void Pipeline::gather_keys(KeyBatch& keys, const SessionState& session) {
+  const TimeContext time = session.time();
   std::optional<io::Deadline> deadline;
   const auto check = [&] {
     if (!deadline) deadline = io::recent_time() + most_for_hints;
@@ -77,11 +89,11 @@ void Pipeline::gather_keys(KeyBatch& keys, const TimeContext& time) {
   };
   const io::InterruptScope interruptible(check);
   const auto refusal = MemoryRefusal::allowed();
-  for (const Call& call : calls_) {
-    if (call.statement->plan().hints.empty()) continue;
+  for (Call& call : calls_) {
+    if (!call.statement->plan().has_hints()) continue;
     deadline.reset();
     try {
-      add_keys_of(call, keys, time);
+      add_keys_of(call, keys, time, session);
     } catch (const SqlError&) {
       continue;  // PL2.
     } catch (const Interrupted&) {
@@ -92,7 +104,7 @@ void Pipeline::gather_keys(KeyBatch& keys, const TimeContext& time) {
   }
 }
 
-void Pipeline::add_keys_of(const Call& call, KeyBatch& keys, const TimeContext& time) {
+void Pipeline::add_keys_of(Call& call, KeyBatch& keys, const TimeContext& time, const SessionState& session) {
   const Plan& plan = call.statement->plan();
   const std::span<Value> values(values_.data() + call.first_parameter, plan.parameter_types.size());
   Arena arena;
@@ -103,10 +115,12 @@ void Pipeline::add_keys_of(const Call& call, KeyBatch& keys, const TimeContext& 
   };
   for (const uint32_t i : plan.hinted_parameters) {
     const RawParameter& raw = raw_[call.first_parameter + i];
-    if (raw.bytes && raw.bytes->size() > longest_key_part_bytes) return;
+    if (raw.bytes && raw.bytes->size() > longest_key_part_bytes) continue;
     values[i] = raw.read(plan.parameter_types[i], time, arena);
   }
   plan.add_hints_to(keys, values);
+  if (plan.call_hint.function != nullptr)
+    call.has_fetched_function = plan.add_keys_of_call_to(keys, values, session.functions());
 }
 
 std::span<const Value> Pipeline::read_parameters(const Call& call, const TimeContext& time, Arena& arena) {

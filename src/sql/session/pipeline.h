@@ -35,6 +35,8 @@ class Pipeline {
   // A Sync follows the statement that was added last.
   void end_request();
   void drop_unended_request();
+  // What the statements from that position on will need first (base/preload.h).
+  void preload_from(size_t position) const;
   bool ends_request(size_t position) const { return calls_[position].ends_request; }
   // Makes room for so many times what it has, within bounds. Gives the number of statements.
   size_t reserve_for(size_t times);
@@ -52,11 +54,12 @@ class Pipeline {
     Statement* statement;
     uint32_t first_parameter;
     bool ends_request = false;
+    bool has_fetched_function = false;  // That of the plan's CallHint.
   };
 
   bool is_batch_of_writes(bool is_in_block) const;
-  void gather_keys(KeyBatch& keys, const TimeContext& time);
-  void add_keys_of(const Call& call, KeyBatch& keys, const TimeContext& time);
+  void gather_keys(KeyBatch& keys, const SessionState& session);
+  void add_keys_of(Call& call, KeyBatch& keys, const TimeContext& time, const SessionState& session);
   std::span<const Value> read_parameters(const Call& call, const TimeContext& time, Arena& arena);
 
   absl::InlinedVector<Call, 6> calls_;

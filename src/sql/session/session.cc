@@ -116,7 +116,7 @@ void Session::begin_step_of(const Statement& statement) {
 
 // It counts toward the first statement that needs a page, not toward a BEGIN.
 void Session::charge_fetch_to(const Plan& plan) {
-  if (!plan.hints.empty()) state_->activity.include(std::exchange(cost_of_fetch_, {}));
+  if (plan.has_hints()) state_->activity.include(std::exchange(cost_of_fetch_, {}));
 }
 
 const Plan& Session::plan_and_lock(Statement& statement) {
@@ -285,6 +285,8 @@ Failure Session::run(Pipeline& pipeline, size_t position, absl::FunctionRef<void
       const auto refusal = MemoryRefusal::forbidden();
       on_bound();
     }
+    const bool has_fetched = call.has_fetched_function && plan.call_hint.function != nullptr;
+    state_->fetched_function = has_fetched ? plan.call_hint.function->id : ObjectId{};
     completion = run.run_fetched(plan, parameters, state_->client);
     state_->activity.end_statement(plan.fingerprint, completion.rows.value_or(0));
     state_->block.end_step_of_pipeline();
@@ -398,7 +400,7 @@ bool Session::fetch(Pipeline& pipeline) {
   const io::Instant began = io::recent_time();
   const PageReads before = PageReads::current();
   KeyBatch keys(state_->transaction);
-  pipeline.gather_keys(keys, state_->time());
+  pipeline.gather_keys(keys, *state_);
   const bool has_waited =
       pipeline.is_batch_of_writes(state_->block.is_explicit()) ? keys.fetch_to_change() : keys.fetch();
   if (has_waited) state_->activity.note_pause();
