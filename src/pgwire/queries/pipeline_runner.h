@@ -25,7 +25,7 @@ class PipelineRunner {
  public:
   // How many statements that need pages it may look ahead.
   static constexpr size_t least_lookahead = sql::statements_ahead;
-  static constexpr size_t most_lookahead = sql::lookahead;
+  static constexpr size_t most_lookahead = sql::Pipeline::most_keys;
 
   // `messages` is the beginning of what the inbox has not handed out.
   PipelineRunner(Prepared& prepared, Bytes messages, size_t lookahead);

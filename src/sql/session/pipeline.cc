@@ -51,7 +51,7 @@ void Pipeline::preload_from(size_t position) const {
 }
 
 size_t Pipeline::reserve_for(size_t times) {
-  calls_.reserve(std::min(times * calls_.size(), 2 * lookahead));
+  calls_.reserve(std::min(times * calls_.size(), 2 * most_keys));
   raw_.reserve(std::min(times * raw_.size(), max_parameters));
   values_.reserve(raw_.capacity());
   return calls_.capacity();

@@ -20,6 +20,8 @@ namespace spillway::sql {
 
 class Pipeline {
  public:
+  static constexpr size_t most_keys = 2 * lookahead;  // That are fetched at once.
+
   size_t size() const { return calls_.size(); }
   // In the request that is being added.
   bool has_room_for(size_t parameters) const {

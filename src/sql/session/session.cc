@@ -399,7 +399,7 @@ bool Session::fetch(Pipeline& pipeline) {
   begin_request();
   const io::Instant began = io::recent_time();
   const PageReads before = PageReads::current();
-  KeyBatch keys(state_->transaction);
+  KeyBatch keys(state_->transaction, Pipeline::most_keys);
   pipeline.gather_keys(keys, *state_);
   const bool has_waited =
       pipeline.is_batch_of_writes(state_->block.is_explicit()) ? keys.fetch_to_change() : keys.fetch();
