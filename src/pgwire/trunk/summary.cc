@@ -1,8 +1,10 @@
-// A byte below 128 stands for that entry of `common_messages`. One from 128 on is followed by so many bytes, less 127.
+// A byte below 128 stands for one of `common_messages`, by its lowest five bits, after one of `preludes`, by the
+// other two. A byte from 128 on is followed by so many bytes, less 127.
 #include "pgwire/trunk/summary.h"
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace spillway::pgwire::trunk {
 namespace {
@@ -34,7 +36,12 @@ constexpr std::array common_messages = {
     "C\0\0\0\14RELEASE\0"sv,
     "C\0\0\0\11CALL\0"sv,
 };
-static_assert(common_messages.size() <= first_code_of_a_run);
+// The answers to what drivers send before an Execute: Bind; Bind and Describe; Parse, Bind and Describe.
+constexpr std::array preludes = {""sv, "2\0\0\0\4"sv, "2\0\0\0\4n\0\0\0\4"sv,
+                                 "1\0\0\0\4"
+                                 "2\0\0\0\4n\0\0\0\4"sv};
+constexpr size_t codes_of_a_prelude = first_code_of_a_run / preludes.size();
+static_assert(common_messages.size() <= codes_of_a_prelude);
 
 void put_runs(std::string& summary, Bytes bytes) {
   while (!bytes.empty()) {
@@ -51,19 +58,32 @@ Bytes first_message_of(Bytes replies) {
   return replies.substr(0, size_t{1} + big_endian(load<uint32_t>(replies.data() + 1)));
 }
 
+std::optional<size_t> common_message_at(Bytes replies) {
+  const Bytes message = first_message_of(replies);
+  for (size_t index = 0; index < common_messages.size(); ++index) {
+    const Bytes common = common_messages[index];
+    if (common.size() == message.size() && common.front() == message.front() && common == message)
+      return index;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void put_summary(std::string& summary, Bytes replies) {
   const char* uncommon = replies.data();
   while (!replies.empty()) {
-    const Bytes message = first_message_of(replies);
-    replies.remove_prefix(message.size());
-    const auto* const found = std::ranges::find_if(common_messages, [&](Bytes common) {
-      return common.front() == message.front() && common == message;
-    });
-    if (found == common_messages.end()) continue;
-    put_runs(summary, {uncommon, message.data()});
-    summary.push_back(static_cast<char>(found - common_messages.begin()));
+    size_t prelude = preludes.size() - 1;
+    while (!replies.starts_with(preludes[prelude])) --prelude;
+    std::optional<size_t> common = common_message_at(replies.substr(preludes[prelude].size()));
+    if (!common && std::exchange(prelude, 0) != 0) common = common_message_at(replies);
+    if (!common) {
+      replies.remove_prefix(first_message_of(replies).size());
+      continue;
+    }
+    put_runs(summary, {uncommon, replies.data()});
+    summary.push_back(static_cast<char>(prelude * codes_of_a_prelude + *common));
+    replies.remove_prefix(preludes[prelude].size() + common_messages[*common].size());
     uncommon = replies.data();
   }
   put_runs(summary, {uncommon, replies.data()});
@@ -74,11 +94,11 @@ std::optional<std::string> expand_summary(Bytes summary) {
   while (!summary.empty()) {
     const auto code = static_cast<uint8_t>(summary.front());
     summary.remove_prefix(1);
-    if (code < common_messages.size()) {
-      replies.append(common_messages[code]);
+    if (code < first_code_of_a_run) {
+      if (code % codes_of_a_prelude >= common_messages.size()) return std::nullopt;
+      replies.append(preludes[code / codes_of_a_prelude]).append(common_messages[code % codes_of_a_prelude]);
       continue;
     }
-    if (code < first_code_of_a_run) return std::nullopt;
     const size_t size = code - first_code_of_a_run + 1;
     if (size > summary.size()) return std::nullopt;
     replies.append(summary.substr(0, size));

@@ -1,7 +1,7 @@
 // A summary is a short form of a session's replies, for the record that a commit keeps of them
 // (journal/commits-in-doubt.md). A later release must still read it, so its codes never change.
 //   SU1. It loses nothing, whatever the bytes are. They may begin or end within a message.
-//   SU2. A common message takes one byte, and all else one byte more for each run of up to 128.
+//   SU2. A common message takes one byte, together with the usual answers to the Bind before it, and all else one byte more for each run of up to 128.
 //   SU3. Summaries that are put one after another are the summary of all their bytes.
 #pragma once
 

@@ -20,7 +20,7 @@ TEST(Summary, ACommonMessageTakesOneByte) {
   using enum sql::TransactionStatus;
   Replies replies;
   size_t messages = 0;
-  for (const EmptyReply reply : {parse_complete, bind_complete, close_complete, no_data}) {
+  for (const EmptyReply reply : {close_complete, no_data, parse_complete}) {
     replies.empty_reply(reply);
     ++messages;
   }
@@ -45,6 +45,19 @@ TEST(Summary, ACommonMessageTakesOneByte) {
   }
   EXPECT_EQ(summary_of(replies.bytes()).size(), messages);
   EXPECT_EQ(expand_summary(summary_of(replies.bytes())), replies.bytes());
+}
+
+TEST(Summary, SoDoesAStatementOfAnyDriver) {
+  using enum EmptyReply;
+  for (const std::vector<EmptyReply>& prelude : std::initializer_list<std::vector<EmptyReply>>{
+           {bind_complete}, {bind_complete, no_data}, {parse_complete, bind_complete, no_data}}) {
+    Replies replies;
+    for (const EmptyReply reply : prelude) replies.empty_reply(reply);
+    EXPECT_EQ(expand_summary(summary_of(replies.bytes())), replies.bytes());
+    replies.command_complete({"UPDATE", 1});
+    EXPECT_EQ(summary_of(replies.bytes()).size(), 1);
+    EXPECT_EQ(expand_summary(summary_of(replies.bytes())), replies.bytes());
+  }
 }
 
 TEST(Summary, LosesNothingWhereverTheRepliesAreCut) {
