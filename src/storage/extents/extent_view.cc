@@ -47,8 +47,19 @@ void ExtentScanner::read_ahead() {
   if (!requests.empty() && !file_.read(requests).ok()) cursors_ = std::vector<Cursor>(cursors_.size());
 }
 
+void ExtentScanner::expect_frozen_buffers() {
+  for (const auto& buffer : view_.buffers) buffer_readers_.emplace_back(*buffer);
+}
+
+void ExtentScanner::collect_buffered(Slot slot) {
+  if (buffer_readers_.empty()) return view_.collect_buffered(slot, history_);
+  history_.start(view_.first_page + slot);
+  for (size_t i = buffer_readers_.size(); i-- > 0 && !history_.is_complete();)
+    buffer_readers_[i].collect(slot, history_);
+}
+
 Result<std::optional<Fragment>> ExtentScanner::merge(Slot slot) {
-  view_.collect_buffered(slot, history_);
+  collect_buffered(slot);
   for (size_t run = view_.runs.size(); run-- > first_run_ && !history_.is_complete();) {
     if (const Run::Frame* frame = view_.runs[run]->find(slot)) {
       RETURN_IF_ERROR(collect_from_run(run, *frame, slot));

@@ -32,6 +32,8 @@ class ExtentScanner {
 
   // For a scan of every page: reads the first block of all runs at once. Most merges need no more.
   void read_ahead();
+  // The buffers no longer change, so it may copy the redo of later pages early.
+  void expect_frozen_buffers();
 
   // The page's merged fragment, or nothing if it has none. It is an image if the scan covers all
   // runs, and valid until the next call. Slots must rise. An error concerns only this page.
@@ -45,6 +47,7 @@ class ExtentScanner {
     std::optional<FrameReader> fragments;
   };
 
+  void collect_buffered(Slot slot);
   Status collect_from_run(size_t run, const Run::Frame& frame, Slot slot);
 
   BlockFile& file_;
@@ -52,6 +55,7 @@ class ExtentScanner {
   const ExtentView& view_;
   const size_t first_run_;
   std::vector<Cursor> cursors_;
+  std::vector<RedoBuffer::Reader> buffer_readers_;
   PageHistory history_;
   const std::unique_ptr<page::Page> scratch_ = std::make_unique_for_overwrite<page::Page>();
   std::string merged_;

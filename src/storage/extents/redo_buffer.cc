@@ -19,6 +19,7 @@ constexpr uint64_t compaction_divisor = 8;
 // A block adds at most this fraction to the stream, so little of the memory is unused.
 constexpr size_t growth_divisor = 32;
 constexpr size_t most_chunks_in_a_block = 16;
+constexpr size_t most_bytes_copied_together = 256 * KiB;
 
 }  // namespace
 
@@ -177,23 +178,46 @@ void RedoBuffer::collect_without_index(Slot slot, PageHistory& history) const {
   if (!redo.empty()) history.add_older({kind, redo});
 }
 
-void RedoBuffer::prefetch_chains(Slot first) const {
-  const auto prefetch_at = [this](size_t offset) {
-    if (offset < stream_bytes_) preload_shared(place_of(offset));
+void RedoBuffer::Reader::collect(Slot slot, PageHistory& history) {
+  if (buffer_.chain_bytes(slot) == 0) return buffer_.collect(slot, history);
+  CHECK(slot >= first_);
+  if (slot - first_ >= starts_.size()) copy_chains(slot);
+  const Chain& chain = buffer_.chains_[slot];
+  history.add_older({chain.kind, Bytes(chains_).substr(starts_[slot - first_], chain.bytes)});
+}
+
+void RedoBuffer::Reader::copy_chains(Slot first) {
+  struct Rest {
+    uint32_t last;
+    uint32_t bytes;
+    size_t start;
   };
-  absl::InlinedVector<Chain, chains_prefetched_together> rests;
-  for (Slot slot = first; slot < chains_.size() && slot - first < chains_prefetched_together; ++slot) {
-    if (chains_[slot].bytes > 0) prefetch_at(rests.emplace_back(chains_[slot]).last);
+  const auto preload_record = [this](size_t offset) {
+    for (size_t line = 0; line < 3 && offset < buffer_.stream_bytes_; ++line, offset += cache_line_bytes)
+      preload_shared(buffer_.place_of(offset));
+  };
+  absl::InlinedVector<Rest, chains_copied_together> rests;
+  first_ = first;
+  starts_.clear();
+  size_t bytes = 0;
+  for (const Chain& chain : std::span(buffer_.chains_).subspan(first)) {
+    if (rests.size() == chains_copied_together || bytes > most_bytes_copied_together) break;
+    starts_.push_back(bytes);
+    if (chain.bytes == 0) continue;
+    rests.push_back({chain.last, chain.bytes, std::exchange(bytes, bytes + chain.bytes)});
+    preload_record(chain.last);
   }
+  if (chains_.size() < bytes) chains_.resize(bytes);
+
   while (!rests.empty()) {
     size_t unfinished = 0;
-    for (const Chain rest : rests) {
-      const Link link = link_at(rest.last);
-      prefetch_at(rest.last + sizeof link + link.size / 2);
-      prefetch_at(rest.last + sizeof link + link.size - 1);
-      if (link.size == rest.bytes) continue;
-      prefetch_at(link.previous);
-      rests[unfinished++] = {.last = link.previous, .bytes = rest.bytes - link.size};
+    for (const Rest rest : rests) {
+      const Link link = buffer_.link_at(rest.last);
+      const uint32_t left = rest.bytes - link.size;
+      buffer_.copy_out(rest.last + sizeof link, link.size, &chains_[rest.start + left]);
+      if (left == 0) continue;
+      preload_record(link.previous);
+      rests[unfinished++] = {link.previous, left, rest.start};
     }
     rests.resize(unfinished);
   }

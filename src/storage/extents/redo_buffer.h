@@ -37,10 +37,7 @@ class RedoBuffer {
   std::shared_ptr<RedoBuffer> compacted() const;
 
   void collect(Slot slot, PageHistory& history) const;
-  // Before collecting the pages from `first` on. Each link of a chain is a cache miss that tells where the
-  // next is, so this follows many chains in step.
-  static constexpr Slot chains_prefetched_together = 32;
-  void prefetch_chains(Slot first) const;
+  class Reader;
   // Before add(): first the buffer itself, and then where it will write.
   void prefetch() const {
     __builtin_prefetch(&layout_);
@@ -109,6 +106,25 @@ class RedoBuffer {
   std::vector<Chain> chains_;  // The index: one for each page, or none.
   std::vector<HotPage> hot_pages_;
   std::vector<std::unique_ptr<char[]>> blocks_;  // Of one chunk each at first, and later of more.
+};
+
+// Collects page after page, in ascending order, from a buffer that is frozen. Each link of a chain is a cache
+// miss that tells where the next is, so it copies many chains in step.
+class RedoBuffer::Reader {
+ public:
+  explicit Reader(const RedoBuffer& buffer) : buffer_(buffer) {}
+
+  void collect(Slot slot, PageHistory& history);
+
+ private:
+  static constexpr size_t chains_copied_together = 32;
+
+  void copy_chains(Slot first);
+
+  const RedoBuffer& buffer_;
+  Slot first_ = 0;
+  std::vector<size_t> starts_;  // In `chains_`, of each page from the first on.
+  std::string chains_;
 };
 
 }  // namespace spillway::storage

@@ -151,11 +151,9 @@ Result<Run::WithVersions> Flusher::write_run(const Extent::Frozen& frozen, const
                                              std::vector<Damage>& damage) {
   ExtentScanner scanner(file_, options_.layout, frozen.view, merge.kept_runs);
   scanner.read_ahead();
+  scanner.expect_frozen_buffers();
   RunWriter writer(file_, pacer_, environment_.random());
   for (Slot slot = 0; slot < options_.layout.extent_pages; ++slot) {
-    if (slot % RedoBuffer::chains_prefetched_together == 0) {
-      for (const auto& buffer : frozen.view.buffers) buffer->prefetch_chains(slot);
-    }
     const Result<std::optional<Fragment>> fragment = scanner.merge(slot);
     if (!fragment.ok()) {
       damage.push_back({slot, fragment.status()});  // Go on, to have it all repaired in one round.
