@@ -71,7 +71,7 @@ struct NodeOptions {
 
 class Node {
  public:
-  static constexpr size_t recommended_workers = 4;
+  static constexpr size_t recommended_workers = 5;
 
   // Makes the directory of one member of a new cluster. Do so for each of `nodes`, with the same list,
   // before starting them. Fails as already_exists if the directory holds a node. With a `start`,

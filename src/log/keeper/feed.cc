@@ -9,6 +9,12 @@
 #include "log/wire.h"
 
 namespace spillway::log {
+namespace {
+
+// For the node's own store, the others, and a standby.
+constexpr size_t most_idle_buffers = 3;
+
+}  // namespace
 
 Feed::Feed(io::Environment& environment, Replica& replica)
     : environment_(environment), replica_(replica), keeper_worker_(io::worker_index()) {
@@ -65,12 +71,31 @@ Status Feed::check_files() {
   });
 }
 
+// The keeper's worker, which commits wait for, only says where the log is. It reads the log itself if that yields
+// no group: the first is then huge, or damaged.
 Status Feed::read(Lsn from, std::string& groups, io::Deadline deadline) {
-  Status status;
-  io::TaskGroup on_keeper(environment_);
-  on_keeper.spawn_on(keeper_worker_, [&] { status = read_on_keeper(from, groups, deadline); });
-  on_keeper.join();
-  return status;
+  groups.clear();
+  ASSIGN_OR_RETURN(const LogFile::Loan loan,
+                   io::run_task(environment_, keeper_worker_, [&]() -> Result<LogFile::Loan> {
+                     ASSIGN_OR_RETURN(const Lsn durable, wait_for_log_after(from, deadline));
+                     return replica_.lend(from, std::min(durable, from + batch_bytes));  // R1.
+                   }));
+  read_loan(loan, groups);
+  groups.resize(whole_groups_size(groups));
+  if (!groups.empty()) return {};
+  return io::run_task(environment_, keeper_worker_, [&] { return read_on_keeper(from, groups, deadline); });
+}
+
+void Feed::read_loan(const LogFile::Loan& loan, std::string& out) {
+  io::AlignedBuffer buffer;
+  if (const std::lock_guard guard(latch_); loan.needs_disk() && !idle_buffers_.empty()) {
+    buffer = std::move(idle_buffers_.back());
+    idle_buffers_.pop_back();
+  }
+  loan.read(buffer, out);
+  const std::lock_guard guard(latch_);
+  if (buffer.size() > 0 && idle_buffers_.size() < most_idle_buffers)
+    idle_buffers_.push_back(std::move(buffer));
 }
 
 // A store that is being seeded asks for copies as recent as the log that it has applied, so it must not
@@ -82,15 +107,17 @@ Lsn Feed::readable_end() const {
   return is_store_being_seeded() ? std::min(durable, replica_.saved_durable()) : durable;
 }
 
+Result<Lsn> Feed::wait_for_log_after(Lsn from, io::Deadline deadline) {
+  Lsn durable{};
+  RETURN_IF_ERROR(
+      replica_.progress().wait_until(deadline, [&] { return (durable = readable_end()) > from; }));
+  if (from >= replica_.start()) return durable;
+  return error(Code::not_found, "the log at {} is freed; it starts at {}", from, replica_.start());
+}
+
 Status Feed::read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline) {
-  groups.clear();
   for (;;) {
-    Lsn durable{};
-    RETURN_IF_ERROR(
-        replica_.progress().wait_until(deadline, [&] { return (durable = readable_end()) > from; }));
-    if (from < replica_.start()) {
-      return error(Code::not_found, "the log at {} is freed; it starts at {}", from, replica_.start());
-    }
+    ASSIGN_OR_RETURN(const Lsn durable, wait_for_log_after(from, deadline));
     const Lsn until = std::min(durable, from + std::max(batch_bytes, first_group_size(groups)));
     const Lsn reached = replica_.read(from + groups.size(), until, groups);
     if (const size_t whole = whole_groups_size(groups); whole > 0) {

@@ -33,6 +33,8 @@ class Feed final : public RedoFeed {
 
  private:
   Lsn readable_end() const;
+  Result<Lsn> wait_for_log_after(Lsn from, io::Deadline deadline);  // Returns its readable end.
+  void read_loan(const LogFile::Loan& loan, std::string& out);
   Status read_on_keeper(Lsn from, std::string& groups, io::Deadline deadline);
 
   io::Environment& environment_;
@@ -46,6 +48,7 @@ class Feed final : public RedoFeed {
   StoreProgress progress_;
   Members peers_;
   Lineage lineage_;
+  std::vector<io::AlignedBuffer> idle_buffers_;  // A new one costs a page fault for each block.
 };
 
 }  // namespace spillway::log

@@ -24,7 +24,7 @@ void make_room(io::AlignedBuffer& buffer, size_t bytes) {
 }  // namespace
 
 LogFile::LogFile(io::Environment& environment, ClusterId cluster, Segments& segments, size_t cache_bytes)
-    : environment_(environment), cluster_(cluster), segments_(segments), cache_bytes_(cache_bytes) {}
+    : environment_(environment), segments_(segments), cache_bytes_(cache_bytes), valid_{.cluster = cluster} {}
 
 LogFile::Stretch LogFile::stretch_for(Lsn from, Lsn until) const {
   CHECK(from < until);
@@ -35,10 +35,11 @@ LogFile::Stretch LogFile::stretch_for(Lsn from, Lsn until) const {
   return {sector_of(Lsn{start}), blocks * io::block_size, until};
 }
 
-Sector LogFile::sector_in(io::AlignedBuffer& buffer, const Stretch& stretch, uint64_t number) const {
+Sector LogFile::Validity::sector_in(io::AlignedBuffer& buffer, const Stretch& stretch,
+                                    uint64_t number) const {
   CHECK(number >= stretch.first_sector &&
         (number - stretch.first_sector + 1) * sector_bytes <= buffer.size());
-  return {buffer.data() + (number - stretch.first_sector) * sector_bytes, cluster_, number};
+  return {buffer.data() + (number - stretch.first_sector) * sector_bytes, cluster, number};
 }
 
 // What cannot be read is damaged like anything else, so it is loaded as zeros.
@@ -57,9 +58,9 @@ void LogFile::load(const Stretch& stretch, io::AlignedBuffer& buffer) {
 }
 
 void LogFile::recover(Lsn base, Epoch adopted, Cuts cuts) {
-  base_ = base;
-  adopted_ = adopted;
-  cuts_ = std::move(cuts);
+  valid_.base = base;
+  valid_.adopted = adopted;
+  valid_.cuts = std::move(cuts);
   written_end_ = max_lsn;
   Lsn end = base;
   if (adopted != Epoch{}) {
@@ -78,8 +79,9 @@ Lsn LogFile::furthest_claim(Lsn from) {
     const Stretch stretch = stretch_for(from, max_lsn);
     load(stretch, buffer);
     for (uint64_t number = sector_of(from); start_of_sector(number) < stretch.until; ++number) {
-      const std::optional<Sector::Content> content = sector_in(buffer, stretch, number).content();
-      if (content && content->stamp == stamp_of(adopted_)) furthest = std::max(furthest, content->synced);
+      const std::optional<Sector::Content> content = valid_.sector_in(buffer, stretch, number).content();
+      if (content && content->stamp == stamp_of(valid_.adopted))
+        furthest = std::max(furthest, content->synced);
     }
     from = stretch.until;
   }
@@ -110,9 +112,9 @@ bool LogFile::is_intact_on_disk(Lsn from, Lsn until) {
   return read_from_disk(from, until, bytes) == until;
 }
 
-Lsn LogFile::valid_end_of(const Sector::Content& content) const {
-  if (content.stamp == stamp_of(adopted_)) return content.end;
-  return std::min({content.end, base_, cuts_.limit_for(content.stamp, adopted_)});  // F2, F4.
+Lsn LogFile::Validity::end_of(const Sector::Content& content) const {
+  if (content.stamp == stamp_of(adopted)) return content.end;
+  return std::min({content.end, base, cuts.limit_for(content.stamp, adopted)});  // F2, F4.
 }
 
 Lsn LogFile::read_from_disk(Lsn from, Lsn until, std::string& out) {
@@ -121,17 +123,53 @@ Lsn LogFile::read_from_disk(Lsn from, Lsn until, std::string& out) {
   while (from < until) {
     const Stretch stretch = stretch_for(from, until);
     load(stretch, buffer);
-    while (from < stretch.until) {
-      const Sector sector = sector_in(buffer, stretch, sector_of(from));
-      const std::optional<Sector::Content> content = sector.content();
-      if (!content || content->first > from) return from;
-      const Lsn end = std::min(valid_end_of(*content), until);
-      if (end <= from) return from;
-      out += sector.payload(from, end);
-      from = end;
-    }
+    from = valid_.copy_log(buffer, stretch, from, out);
+    if (from < stretch.until) break;
   }
   return from;
+}
+
+Lsn LogFile::Validity::copy_log(io::AlignedBuffer& buffer, const Stretch& stretch, Lsn from,
+                                std::string& out) const {
+  while (from < stretch.until) {
+    const Sector sector = sector_in(buffer, stretch, sector_of(from));
+    const std::optional<Sector::Content> content = sector.content();
+    if (!content || content->first > from) return from;
+    const Lsn end = std::min(end_of(*content), stretch.until);
+    if (end <= from) return from;
+    out += sector.payload(from, end);
+    from = end;
+  }
+  return from;
+}
+
+LogFile::Loan LogFile::lend(Lsn from, Lsn until) const {
+  CHECK(from < until && until <= synced_);
+  Loan loan;
+  loan.from_ = from;
+  loan.bytes_ = until - from;
+  const Lsn end_on_disk = std::min(until, recent_.start());
+  if (from < end_on_disk) loan.valid_ = valid_;
+  while (from < end_on_disk) {
+    const Stretch stretch = stretch_for(from, end_on_disk);
+    loan.older_.push_back(
+        {segments_.find(segments_.index_of(from)), segments_.file_offset_of(stretch.first_sector), stretch});
+    from = stretch.until;
+  }
+  if (from < until) loan.newer_ = recent_.share(from, until);
+  return loan;
+}
+
+void LogFile::Loan::read(io::AlignedBuffer& buffer, std::string& out) const {
+  out.reserve(out.size() + bytes_);
+  Lsn from = from_;
+  for (const auto& [file, offset, stretch] : older_) {
+    make_room(buffer, stretch.bytes);
+    if (file == nullptr || !file->read(offset, buffer.span().first(stretch.bytes)).ok()) return;
+    from = valid_.copy_log(buffer, stretch, from, out);
+    if (from < stretch.until) return;
+  }
+  for (const RecentLog::Piece& piece : newer_) out += piece.bytes;
 }
 
 // The write buffer holds what the stretch's first and last sectors held before.
@@ -140,10 +178,10 @@ Status LogFile::store(const Stretch& stretch, Lsn from, LogSource source, Lsn cl
     const uint64_t number = sector_of(from);
     const Lsn end = std::min(stretch.until, start_of_sector(number + 1));
     const auto keep_until = [&](const Sector::Content& old) {
-      return std::min(valid_end_of(old), std::max(synced_, from));  // F4.
+      return std::min(valid_.end_of(old), std::max(synced_, from));  // F4.
     };
-    sector_in(write_buffer_, stretch, number)
-        .store({from, end, stamp_of(adopted_), claimed_synced}, source, keep_until);
+    valid_.sector_in(write_buffer_, stretch, number)
+        .store({from, end, stamp_of(valid_.adopted), claimed_synced}, source, keep_until);
     from = end;
   }
   const auto file = segments_.find(segments_.index_of(start_of_sector(stretch.first_sector)));
@@ -198,9 +236,9 @@ Status LogFile::patch(Lsn from, Bytes bytes) {
 void LogFile::cut(Lsn end, Epoch adopted, Cuts cuts) {
   const std::lock_guard guard(writing_);
   CHECK(end <= synced_);
-  base_ = end;
-  if (std::exchange(adopted_, adopted) != adopted) written_end_ = end;
-  cuts_ = std::move(cuts);
+  valid_.base = end;
+  if (std::exchange(valid_.adopted, adopted) != adopted) written_end_ = end;
+  valid_.cuts = std::move(cuts);
   restart_at(end);
 }
 

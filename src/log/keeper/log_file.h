@@ -35,6 +35,9 @@ class LogFile {
 
   // Adds synced log to `out`, up to `until` or the first damage. Returns how far it got.
   Lsn read(Lsn from, Lsn until, std::string& out);
+  // The same synced log for another worker to read, which then does all the copying and checking.
+  class Loan;
+  Loan lend(Lsn from, Lsn until) const;
   // From here on, read() does not look at the disk.
   Lsn cached_from() const { return recent_.start(); }
   // Whether a restart would find that stretch of synced log.
@@ -56,32 +59,64 @@ class LogFile {
     Lsn until;  // The end of the part of the log that it is wanted for.
   };
 
+  // What it takes to tell which sectors hold the log.
+  struct Validity {
+    ClusterId cluster;
+    Lsn base{};
+    Epoch adopted{};
+    Cuts cuts;
+
+    Sector sector_in(io::AlignedBuffer& buffer, const Stretch& stretch, uint64_t number) const;
+    Lsn end_of(const Sector::Content& content) const;
+    // Adds the stretch's log to `out`, up to the first damage. Returns how far it got.
+    Lsn copy_log(io::AlignedBuffer& buffer, const Stretch& stretch, Lsn from, std::string& out) const;
+  };
+
   Stretch stretch_for(Lsn from, Lsn until) const;
-  Sector sector_in(io::AlignedBuffer& buffer, const Stretch& stretch, uint64_t number) const;
   void load(const Stretch& stretch, io::AlignedBuffer& buffer);
   Status store(const Stretch& stretch, Lsn from, LogSource source, Lsn claimed_synced);
-  Lsn valid_end_of(const Sector::Content& content) const;
   Lsn read_from_disk(Lsn from, Lsn until, std::string& out);
   Lsn furthest_claim(Lsn from);
   void restart_at(Lsn position);
 
   io::Environment& environment_;
-  const ClusterId cluster_;
   Segments& segments_;
   const size_t cache_bytes_;
 
   RecentLog recent_;
   Lsn synced_{};
-  Lsn base_{};
-  Epoch adopted_{};
-  Cuts cuts_;
-  Lsn written_end_{};  // Of all that no entry of cuts_ covers. After a start nobody knows.
+  Validity valid_;
+  Lsn written_end_{};  // Of all that none of its cuts covers. After a start nobody knows.
 
   io::AlignedBuffer idle_read_buffer_;  // A new one costs a page fault for each block.
 
   io::Mutex writing_;
   io::AlignedBuffer write_buffer_;
   bool buffer_holds_last_block_ = false;
+};
+
+// It needs nothing more of the LogFile. A segment that has been used again meanwhile looks damaged (S3), and so
+// may one that was written again in a later epoch.
+class LogFile::Loan {
+ public:
+  bool needs_disk() const { return !older_.empty(); }
+  // Adds the log to `out`, up to anything that looks like damage.
+  void read(io::AlignedBuffer& buffer, std::string& out) const;
+
+ private:
+  friend class LogFile;
+
+  struct OnDisk {
+    std::shared_ptr<io::File> file;
+    uint64_t offset;
+    Stretch stretch;
+  };
+
+  Lsn from_{};
+  size_t bytes_ = 0;
+  Validity valid_{};
+  std::vector<OnDisk> older_;
+  std::vector<RecentLog::Piece> newer_;
 };
 
 }  // namespace spillway::log

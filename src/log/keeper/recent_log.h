@@ -9,12 +9,19 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/latch.h"
 #include "base/units.h"
 
 namespace spillway::log {
 
 class RecentLog {
  public:
+  // Some of its bytes. They stay as they are while this lives, and any thread may read them.
+  struct Piece {
+    std::shared_ptr<const char[]> chunk;
+    Bytes bytes;
+  };
+
   Lsn start() const { return start_; }
   Lsn end() const { return end_; }
 
@@ -23,17 +30,27 @@ class RecentLog {
   void drop_before(Lsn position);
   // The bytes must lie between start() and end().
   void copy(Lsn from, std::span<char> out) const;
+  std::vector<Piece> share(Lsn from, Lsn until) const;
 
  private:
   static constexpr size_t chunk_bytes = 64 * KiB;
-  using Chunk = std::unique_ptr<char[]>;
+  using Chunk = std::shared_ptr<char[]>;
 
+  struct Unused {
+    Latch latch;
+    std::vector<std::unique_ptr<char[]>> chunks;
+  };
+
+  Chunk take_chunk();
+  const Chunk& chunk_of(Lsn position) const {
+    return chunks_[raw(position) / chunk_bytes - raw(start_) / chunk_bytes];
+  }
   std::span<char> rest_of_chunk(Lsn position) const;
 
   Lsn start_{};
   Lsn end_{};
   std::deque<Chunk> chunks_;  // The first holds start().
-  std::vector<Chunk> unused_;
+  const std::shared_ptr<Unused> unused_ = std::make_shared<Unused>();
 };
 
 }  // namespace spillway::log

@@ -80,6 +80,7 @@ class Replica {
   Lsn read(Lsn from, Lsn until, std::string& out);
   // The same for log that may yet be cut. It notes no damage, and yields nothing if a writer comes meanwhile.
   std::string read_held(Lsn from, Lsn until);
+  LogFile::Loan lend(Lsn from, Lsn until) const { return log_.lend(from, until); }
   std::optional<Lsn> damage() const { return damage_; }
   void set_damage(std::optional<Lsn> position) { damage_ = position; }
   Status patch(Epoch adopted, Lsn from, Bytes bytes);

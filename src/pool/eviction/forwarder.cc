@@ -1,6 +1,7 @@
 #include "pool/eviction/forwarder.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/preload.h"
 #include "io/tasks/offload_workers.h"
@@ -16,7 +17,7 @@ using memory::Holder;
 // About 100 us of work, whether it is small records or whole pages.
 constexpr size_t bytes_per_step = 256 * KiB;
 constexpr size_t records_per_step = 512;
-constexpr size_t entries_preloaded = 12;
+constexpr size_t records_preloaded_together = 32;
 // W6. Less costs the log's writer hardly more than waking another thread would.
 constexpr size_t least_offloaded_bytes = 128 * KiB;
 // Nobody waits for this task, so it lets work gather.
@@ -92,17 +93,17 @@ bool Forwarder::read_groups(Lsn from, Lsn durable) {
 
 void Forwarder::forward_groups(Lsn from) {
   page::RecordReader reader(groups_, from);
-  // The entries of the pages were last written by the workers that committed.
-  page::RecordReader ahead(groups_, from);
-  const auto preload_next_entry = [&] {
-    if (const std::optional<page::Record> record = ahead.next())
+  std::array<page::Record, records_preloaded_together> records;
+  for (size_t count = 1, total = 0; count > 0;) {
+    // The entries of the pages were last written by the workers that committed.
+    for (count = 0; count < records.size(); ++count) {
+      const std::optional<page::Record> record = reader.next();
+      if (!record) break;
+      records[count] = *record;
       preload_shared(directory_.find(record->page));
-  };
-  for (size_t count = 0; count < entries_preloaded; ++count) preload_next_entry();
-  for (size_t count = 1; const std::optional<page::Record> record = reader.next(); ++count) {
-    preload_next_entry();
-    forward(*record);
-    if (count % records_per_step == 0) io::yield();
+    }
+    for (const page::Record& record : std::span(records).first(count)) forward(record);
+    if ((total += records.size()) % records_per_step == 0) io::yield();
   }
   CHECK_OK(reader.status());
 }

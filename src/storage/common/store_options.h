@@ -35,7 +35,7 @@ struct StoreOptions {
   uint64_t slow_pages_per_second = 0;
 
   // The store's state lives on this worker. Runs are written on the next one, and a keeper's node streams
-  // the log to others on the one after that.
+  // the log to others on the two after that.
   size_t first_worker = 1;
 
   // How often it tells the keepers on other nodes how far it has come.

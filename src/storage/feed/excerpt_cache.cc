@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/tasks/run_task.h"
 #include "log/groups.h"
 #include "log/wire.h"
 
@@ -14,6 +15,7 @@ constexpr uint64_t most_log_in_a_reply = 8 * MiB;
 constexpr size_t most_outlines = 64 * 1024;
 constexpr io::Duration longest_wait_for_turn = std::chrono::milliseconds(20);
 constexpr io::Duration time_between_reads = std::chrono::milliseconds(2);
+constexpr io::Duration longest_read_ahead = std::chrono::milliseconds(50);
 constexpr uint64_t old_log_divisor = 4;
 
 }  // namespace
@@ -37,12 +39,18 @@ bool ExcerptCache::extend(RedoReply& reply, const ShardSet& wanted) {
   if (const IndexedLog* const stretch = find(reply.end)) {
     stretch->copy_records(reply.end, wanted, reply.excerpt);
     reply.end = stretch->end();
+    read_ahead(reply.end, wanted);
     return true;
   }
-  const auto outline = outlines_.find(reply.end);
-  if (outline == outlines_.end() || !(outline->second.shards & wanted).empty()) return false;
-  reply.end = outline->second.end;  // EC4.
-  return true;
+  const Outline* const outline = outline_to_skip(reply.end, wanted);
+  if (outline != nullptr) reply.end = outline->end;
+  return outline != nullptr;
+}
+
+// EC4.
+const ExcerptCache::Outline* ExcerptCache::outline_to_skip(Lsn position, const ShardSet& wanted) const {
+  const auto outline = outlines_.find(position);
+  return outline != outlines_.end() && (outline->second.shards & wanted).empty() ? &outline->second : nullptr;
 }
 
 const IndexedLog* ExcerptCache::find(Lsn position) {
@@ -67,24 +75,46 @@ Status ExcerptCache::read_or_wait(Lsn from, io::Deadline turn, io::Deadline dead
   return read(from, deadline);
 }
 
-Status ExcerptCache::read(Lsn from, io::Deadline deadline) {
-  const bool is_old = from < newest_;
-  std::string groups;
+// Less is read sooner than another worker wakes.
+bool ExcerptCache::has_much_after(Lsn position) const { return position + log::batch_bytes / 2 <= durable_; }
+
+// EC6.
+void ExcerptCache::read_ahead(Lsn from, const ShardSet& wanted) {
+  const bool is_its_turn = from >= newest_ || from == scan_.position;  // EC5.
+  if (!is_its_turn || !has_much_after(from) || being_read_.contains(from) || find(from) != nullptr ||
+      outline_to_skip(from, wanted) != nullptr)
+    return;
+  if (from < newest_) scan_.expires_at = io::after(longest_wait_for_turn);
   being_read_.insert(from);
-  const Status status = feed_.read(from, groups, deadline);
+  reads_ahead_.spawn([this, from] { read(from, io::after(longest_read_ahead)).ignore(); });
+}
+
+Status ExcerptCache::read(Lsn from, io::Deadline deadline) {
+  being_read_.insert(from);
+  Status status = read_and_index(from, deadline);
+  being_read_.erase(from);
+  read_ended_.notify();
+  return status;
+}
+
+Status ExcerptCache::read_and_index(Lsn from, io::Deadline deadline) {
+  const bool is_old = from < newest_;
+  const auto run = [this, is_much = has_much_after(from)](auto step) {
+    return is_much ? io::run_task(workers_, reading_worker_, step) : step();
+  };
+  std::string groups;
+  RETURN_IF_ERROR(run([&] { return feed_.read(from, groups, deadline); }));
   // To ask wakes the keeper's thread, which stores that keep up are spared.
-  if (status.ok() && from + groups.size() >= durable_ && groups.size() >= log::batch_bytes / 2) {
+  if (!has_much_after(from + groups.size()) && groups.size() >= log::batch_bytes / 2) {
     const Lsn durable = feed_.durable();
     durable_ = std::max(durable_, durable);
   }
-  being_read_.erase(from);
-  read_ended_.notify();
-  RETURN_IF_ERROR(status);
   read_bytes_.add(groups.size());
   if (find(from) != nullptr) return {};  // A store that was a little further behind has brought it.
 
   groups.resize(bytes_to_keep(from, groups));
-  ASSIGN_OR_RETURN(IndexedLog log, IndexedLog::parse(from, std::move(groups), layout_));
+  ASSIGN_OR_RETURN(IndexedLog log, run([&] { return IndexedLog::parse(from, std::move(groups), layout_); }));
+  if (find(from) != nullptr) return {};
   if (scan_.position == from) scan_ = {log.end(), io::after(time_between_reads)};
   newest_ = std::max(newest_, log.end());
   durable_ = std::max(durable_, newest_);

@@ -11,6 +11,7 @@
 //   EC5. Of the stores that it no longer has the log for, the one that is furthest behind is read for first.
 //        It takes the others along as it reaches them, so one pass over the log serves them all. Nobody
 //        waits for that longer than 20 ms, and the newest log is read without waiting.
+//   EC6. While much log is left, another worker reads and indexes it, one stretch ahead of the stores.
 #pragma once
 
 #include <list>
@@ -19,6 +20,7 @@
 
 #include "base/metrics.h"
 #include "io/tasks/signal.h"
+#include "io/tasks/task.h"
 #include "log/redo_feed.h"
 #include "storage/feed/indexed_log.h"
 #include "storage/fleet/fleet_protocol.h"
@@ -27,8 +29,14 @@ namespace spillway::storage {
 
 class ExcerptCache {
  public:
-  ExcerptCache(log::RedoFeed& feed, const Layout& layout, uint64_t capacity_bytes)
-      : feed_(feed), layout_(layout), capacity_bytes_(capacity_bytes) {}
+  ExcerptCache(io::WorkerSet& workers, size_t reading_worker, log::RedoFeed& feed, const Layout& layout,
+               uint64_t capacity_bytes)
+      : workers_(workers),
+        reading_worker_(reading_worker),
+        feed_(feed),
+        layout_(layout),
+        capacity_bytes_(capacity_bytes),
+        reads_ahead_(workers) {}
 
   // Fills in `end`, `excerpt` and `has_more`. It waits for redo until the deadline.
   RedoReply fetch(const RedoRequest& request, io::Deadline deadline);
@@ -51,12 +59,18 @@ class ExcerptCache {
   bool extend(RedoReply& reply, const ShardSet& wanted);
   const IndexedLog* find(Lsn position);
   Status read_or_wait(Lsn from, io::Deadline turn, io::Deadline deadline);
+  void read_ahead(Lsn from, const ShardSet& wanted);
   Status read(Lsn from, io::Deadline deadline);
+  Status read_and_index(Lsn from, io::Deadline deadline);
+  bool has_much_after(Lsn position) const;
+  const Outline* outline_to_skip(Lsn position, const ShardSet& wanted) const;
   size_t bytes_to_keep(Lsn from, Bytes groups) const;
   void note_outline(const IndexedLog& log);
   void insert(Stretch stretch);
   void erase(Stretches::iterator stretch);
 
+  io::WorkerSet& workers_;
+  const size_t reading_worker_;
   log::RedoFeed& feed_;
   const Layout layout_;
   const uint64_t capacity_bytes_;
@@ -77,6 +91,7 @@ class ExcerptCache {
 
   Counter read_bytes_;
   Counter covered_bytes_;
+  io::TaskGroup reads_ahead_;
 };
 
 }  // namespace spillway::storage

@@ -51,7 +51,7 @@ class Excerpts : public testing::Test {
 
 TEST_F(Excerpts, ForNineStoresCostOneReadOfTheLog) {
   simulation_.run([&] {
-    ExcerptCache cache(feed_, layout, 4 * MiB);
+    ExcerptCache cache(simulation_.environment(), 1, feed_, layout, 4 * MiB);
     io::TaskGroup stores(simulation_.environment());
     std::array<std::string, 9> excerpts;
     for (size_t store = 0; store < 9; ++store) {
@@ -77,7 +77,7 @@ TEST_F(Excerpts, AreRightFromAnyGroupOnWhateverIsCached) {
       write(1);
     }
     for (const uint64_t capacity : {1 * KiB, 512 * KiB, 64 * MiB}) {
-      ExcerptCache cache(feed_, layout, capacity);
+      ExcerptCache cache(simulation_.environment(), 1, feed_, layout, capacity);
       for (size_t store = 0; store < 20; ++store) {
         const Lsn from = starts[simulation_.random().below(starts.size())];
         EXPECT_TRUE(fetch_all(cache, from, every(3, store)) == excerpt_of(log_, from, every(3, store)));
@@ -88,7 +88,7 @@ TEST_F(Excerpts, AreRightFromAnyGroupOnWhateverIsCached) {
 
 TEST_F(Excerpts, ForStoresThatALoadHasLeftBehindCostReadsOnlyOfTheirOwnRedo) {
   simulation_.run([&] {
-    ExcerptCache cache(feed_, layout, 1 * KiB);
+    ExcerptCache cache(simulation_.environment(), 1, feed_, layout, 1 * KiB);
     for (PageId id{}; raw(id) < 640; id = id + 1) {
       const Lsn from = end();
       append(model_.format(id, 100));
@@ -114,7 +114,7 @@ TEST_F(Excerpts, ForStoresThatAreBehindByDifferentAmountsCostOnePassOverTheLog) 
     const Lsn last = end();
     write(1);
     feed_.set_read_time(100us);
-    ExcerptCache cache(feed_, layout, 2 * MiB);
+    ExcerptCache cache(simulation_.environment(), 1, feed_, layout, 2 * MiB);
     ASSERT_EQ(cache.fetch({last, ShardSet()}, io::after(1s)).end, end());
     io::TaskGroup stores(simulation_.environment());
     for (const Lsn start : starts) {
@@ -130,7 +130,7 @@ TEST_F(Excerpts, ForStoresThatAreBehindByDifferentAmountsCostOnePassOverTheLog) 
 TEST_F(Excerpts, AreNotGivenFromInsideAGroup) {
   simulation_.run([&] {
     write(10);
-    ExcerptCache cache(feed_, layout, 4 * MiB);
+    ExcerptCache cache(simulation_.environment(), 1, feed_, layout, 4 * MiB);
     EXPECT_EQ(cache.fetch({Lsn{}, ShardSet::all()}, io::now()).end, end());
     EXPECT_EQ(cache.fetch({Lsn{8}, ShardSet::all()}, io::now()).end, Lsn{8});
   });

@@ -1,5 +1,6 @@
 #include "storage/feed/log_streamer.h"
 
+#include "io/tasks/run_task.h"
 #include "log/wire.h"
 
 namespace spillway::storage {
@@ -22,11 +23,14 @@ Status push(io::Channel& channel, FleetMessage kind, Bytes reply, Bytes attachme
 
 }  // namespace
 
-LogStreamer::LogStreamer(log::RedoFeed& feed, const StoreOptions& options,
+LogStreamer::LogStreamer(io::WorkerSet& workers, log::RedoFeed& feed, const StoreOptions& options,
                          std::function<void(Lsn)> on_read_by_standby)
-    : feed_(feed),
+    : workers_(workers),
+      reading_worker_(options.first_worker + (options.first_worker + 3 < workers.worker_count() ? 3 : 2)),
+      feed_(feed),
       on_read_by_standby_(std::move(on_read_by_standby)),
-      excerpts_(feed, options.layout, std::min(excerpt_cache_bytes, options.log_limit_bytes / 8)) {}
+      excerpts_(workers, reading_worker_, feed, options.layout,
+                std::min(excerpt_cache_bytes, options.log_limit_bytes / 8)) {}
 
 Status LogStreamer::stream_redo(Session& session, RedoRequest request) {
   for (bool has_more = true; has_more;) {
@@ -49,7 +53,10 @@ Status LogStreamer::stream_log(Session& session, LogRequest request) {
   LogReply reply;
   Lsn durable{};
   do {
-    const Status read = feed_.read(request.from, reply.groups, io::after(longest_wait_for_log));
+    const auto read_next = [&] {
+      return feed_.read(request.from, reply.groups, io::after(longest_wait_for_log));
+    };
+    const Status read = reply.has_more ? io::run_task(workers_, reading_worker_, read_next) : read_next();
     if (!read.ok()) reply.groups.clear();
     if (read.ok() && io::now() >= session.next_notice) {
       on_read_by_standby_(request.from);

@@ -1,5 +1,6 @@
 // LogStreamer sends a keeper's log to its followers: each page store or backup the redo of its shards, and a
-// standby the whole groups. It belongs to a worker that does nothing else.
+// standby the whole groups. It belongs to a worker that does nothing else. For followers that are behind, a
+// second one reads the log meanwhile.
 //   LS1. It sends only what the keeper's feed yields, which is durable on a majority (R1).
 //   LS2. A request opens a stream. Replies follow one another unasked, each from the end of the last, until
 //        one says that there is no more for now. So nobody who is behind waits for round trips.
@@ -23,7 +24,8 @@ class LogStreamer {
   };
 
   // `on_read_by_standby` is told a few times a second where each standby reads. It may suspend.
-  LogStreamer(log::RedoFeed& feed, const StoreOptions& options, std::function<void(Lsn)> on_read_by_standby);
+  LogStreamer(io::WorkerSet& workers, log::RedoFeed& feed, const StoreOptions& options,
+              std::function<void(Lsn)> on_read_by_standby);
 
   Status stream_redo(Session& session, RedoRequest request);
   Status stream_log(Session& session, LogRequest request);
@@ -33,6 +35,8 @@ class LogStreamer {
   void report(MetricsVisitor& visitor) const { excerpts_.report(visitor); }
 
  private:
+  io::WorkerSet& workers_;
+  const size_t reading_worker_;
   log::RedoFeed& feed_;
   const std::function<void(Lsn)> on_read_by_standby_;
   ExcerptCache excerpts_;

@@ -18,7 +18,7 @@ Relay::Relay(io::Environment& environment, StoreOptions options, log::RedoFeed& 
     : environment_(environment),
       options_(std::move(options)),
       feed_(feed),
-      streamer_(feed, options_,
+      streamer_(environment, feed, options_,
                 [this](Lsn position) {
                   io::run_task(environment_, options_.first_worker,
                                [&] { tracker_.on_read_by_standby(position, io::now()); });
