@@ -9,6 +9,7 @@ namespace spillway::memory {
 namespace {
 
 constexpr size_t bytes_kept_for_fetches = 256 * KiB;
+constexpr size_t bytes_preloaded_ahead = 2 * cache_line_bytes;
 constexpr size_t max_spare_requests = 4;
 constexpr size_t max_deferred_fetches = 16 * 1024;
 
@@ -102,6 +103,10 @@ void Outbox::count_as_answered(const Request& request) {
 Request& Outbox::append(const Operation& operation) {
   Request& request = open_request();
   write_operation(request.operations, operation);
+  // The sender has read this memory last, and the next latch would wait for the write to get it back.
+  if (request.operations.size() + 2 * bytes_preloaded_ahead <= request.operations.capacity())
+    spillway::preload(request.operations.data() + request.operations.size() + bytes_preloaded_ahead,
+                      bytes_preloaded_ahead);
   if (operation.action == Action::fetch) request.tags.push_back(operation.tag);
   request.fetches += returns_bytes(operation.action) ? 1 : 0;
   backlog_bytes_.store(backlog_bytes_ + operation.encoded_size(), std::memory_order_relaxed);

@@ -61,6 +61,9 @@ void IndexedLog::copy_records(Lsn from, const ShardSet& wanted, std::string& exc
 
   std::span<const Record> rest(std::ranges::lower_bound(records_, from - start_, {}, &Record::offset),
                                records_.end());
+  // It would otherwise be copied again and again as it grows. Half as much again allows for busy shards.
+  const size_t likely_bytes = (end() - from) * wanted.size() / shard_count;
+  if (excerpt.empty()) excerpt.reserve(likely_bytes + likely_bytes / 2);
   std::array<Record, records_picked_together> picked;
   while (!rest.empty()) {
     const std::span<const Record> some = rest.first(std::min(rest.size(), picked.size()));
@@ -73,6 +76,7 @@ void IndexedLog::copy_records(Lsn from, const ShardSet& wanted, std::string& exc
     size_t bytes = 0;
     for (const Record& record : std::span(picked).first(count)) {
       __builtin_prefetch(&groups_[record.offset]);
+      __builtin_prefetch(&groups_[record.offset + record.size - 1]);
       bytes += sizeof(Lsn) + record.size;
     }
     excerpt.resize(excerpt.size() + bytes);
