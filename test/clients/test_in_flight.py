@@ -1,5 +1,6 @@
 """N9 on real processes: several transactions are in flight on one connection, each with a Sync of its own."""
 import contextlib
+import re
 import signal
 
 import psycopg
@@ -62,6 +63,8 @@ def test_each_answer_stays_true_through_a_fault(start_cluster, fault):
         while len(answers) < sent and not answers[-1].endswith("closed"):
             answers.append(client.answer())
 
+    # Through a gateway the first unusual answer is one of the resumed session, which reports its settings again.
+    answers = [re.sub(r" S\(.*(?= Z\()", "", answer) for answer in answers]
     stored = {number for number, in eventually(lambda: cluster.sql("SELECT id FROM t"), tolerate=psycopg.OperationalError)}
     assert len(answers) > 500
     if answers[-1].endswith("closed"):

@@ -198,6 +198,64 @@ TEST(Continuation, TheCommitOfAnOpenTransactionGetsItsTrueOutcome) {
   }
 }
 
+TEST(Continuation, AChainKeepsItsModesThroughALostBlock) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    const auto retry_and_tell_modes = [&] {
+      EXPECT_EQ(ask(client, "SELECT 1"), "E(ERROR 40001) Z(E)");
+      EXPECT_EQ(ask(client, "ROLLBACK AND CHAIN"), "C(ROLLBACK) Z(T)");
+      return value_of(client,
+                      "SELECT current_setting('transaction_isolation') = 'serializable', "
+                      "current_setting('transaction_read_only')");
+    };
+    ask(client, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t (n) VALUES (1)");
+    scene.send_unheard(query_message("COMMIT AND CHAIN"));
+    scene.gateway.fail_over();
+    EXPECT_EQ(next_answer(client), "C(COMMIT) Z(E)");
+    EXPECT_EQ(scene.rows(), "1");
+    EXPECT_EQ(retry_and_tell_modes(), "t,off");
+
+    ask(client, "ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY");
+    scene.gateway.fail_over();
+    ASSERT_OK(io::sleep_for(a_moment));
+    scene.gateway.fail_over();
+    EXPECT_EQ(retry_and_tell_modes(), "t,on");
+  });
+}
+
+TEST(Continuation, AStatementThatCommitsBeforeItsSyncIsAnsweredAsItRan) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    scene.send_unheard(run_message("CREATE INDEX CONCURRENTLY ON t (n)") + sync_message);
+    ASSERT_OK(io::sleep_for(1s));
+    scene.gateway.fail_over();
+    EXPECT_EQ(next_answer(client), "1 2 C(CREATE INDEX) Z(I)");
+    EXPECT_EQ(value_of(client, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'"), "2");
+  });
+}
+
+TEST(Continuation, WhatTakesEffectApartFromItsTransactionIsNotDoneAgain) {
+  for (const char* text : {"SELECT setval('t_id_seq', 7)", "SELECT pg_drop_replication_slot('old')",
+                           "SELECT pg_create_logical_replication_slot('new', 'pgoutput')"}) {
+    with_gateway([&](Scene& scene, TestClient& client) {
+      ask(client, "SELECT pg_create_logical_replication_slot('old', 'pgoutput')");
+      scene.send_unheard(query_message(text));
+      ASSERT_OK(io::sleep_for(1s));
+      scene.gateway.fail_over();
+      EXPECT_EQ(next_answer(client), "E(FATAL 08007) closed") << text;
+    });
+  }
+}
+
+TEST(Continuation, ANotificationIsNotSentAgain) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    TestClient listener = scene.server.log_in();
+    ask(listener, "LISTEN news");
+    scene.send_unheard(query_message("NOTIFY news"));
+    scene.gateway.connect_again();
+    EXPECT_EQ(next_answer(client), "C(NOTIFY) Z(I)");
+    EXPECT_EQ(listener.replies(), "A silence");
+  });
+}
+
 TEST(Continuation, AnOpenTransactionGets40001AndStaysFailedUntilItIsEnded) {
   with_gateway([](Scene& scene, TestClient& client) {
     ask(client, "BEGIN; SET lock_timeout = 3; INSERT INTO t (n) VALUES (1); SAVEPOINT s");

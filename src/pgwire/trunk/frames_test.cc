@@ -44,7 +44,7 @@ TEST(Frames, TheirBytesStayAsTheyAre) {
             "090509");
   std::string row;
   Outcome{SessionId{1}, 2, true, 3, {.owes_ready = true}, true, "s", "c"}.encode(row);
-  EXPECT_EQ(to_hex(row), "010000000000000073630100030802000000000000000300000000000000");
+  EXPECT_EQ(to_hex(row), "010000000000000063730203000000000000000000000000000001000308");
 }
 
 TEST(Frames, OneThatIsCutShortOrOfNoKindOrOutOfRangeIsMalformed) {

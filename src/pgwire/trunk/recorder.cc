@@ -63,7 +63,8 @@ sql::Failure Recorder::restore(const Continuation& continuation) {
     return failure(sqlstate::admin_shutdown,
                    "terminating connection because its user has lost the role that it had set");
   if (standing.transaction == block || standing.transaction == failed_block) {
-    if (sql::Failure failed = session_.begin_lost_block(/*is_told=*/standing.transaction == failed_block))
+    if (sql::Failure failed =
+            session_.begin_lost_block(standing.modes, /*is_told=*/standing.transaction == failed_block))
       return failed;
   }
   connection_.prepared().restore_unnamed(continuation.values.unnamed);
@@ -84,6 +85,7 @@ Standing Recorder::standing() const {
     standing.transaction = session.is_in_transaction() && !session.has_only_prepared() ? implicit : none;
   } else {
     standing.transaction = session_.has_told_of_failure() ? failed_block : block;
+    standing.modes = session_.modes_to_chain(/*commits=*/false);
   }
   return standing;
 }
@@ -220,6 +222,10 @@ bool Recorder::write_answer(Outcome outcome) {
   outcome.has_answer = true;
   outcome.replied = summary_end_ + unsent.size() + completion.bytes().size();
   outcome.standing = {.owes_ready = answer->ends_request, .is_pinned = session_.is_pinned_after_commit()};
+  if (answer->chains) {
+    outcome.standing.transaction = Standing::Transaction::block;
+    outcome.standing.modes = session_.modes_to_chain(/*commits=*/true);
+  }
   outcome.has_lost_unnamed = gateway_may_lack(of_unnamed_);
   outcome.summary = summary_;
   outcome.changes = changes;

@@ -129,11 +129,14 @@ int64_t put_signed(std::string& changes, Bytes name, const std::string& before, 
 
 uint8_t Standing::to_byte() const {
   return static_cast<uint8_t>(raw(transaction) | (skips_to_sync ? 4 : 0) | (owes_ready ? 8 : 0) |
-                              (is_pinned ? 16 : 0));
+                              (is_pinned ? 16 : 0) | (modes.read_only ? 32 : 0) | raw(modes.isolation) << 6);
 }
 
 Standing Standing::from_byte(uint8_t byte) {
-  return {static_cast<Transaction>(byte & 3), (byte & 4) != 0, (byte & 8) != 0, (byte & 16) != 0};
+  const TransactionOptions modes{
+      .isolation = std::min(static_cast<Isolation>(byte >> 6), Isolation::serializable),
+      .read_only = (byte & 32) != 0};
+  return {static_cast<Transaction>(byte & 3), (byte & 4) != 0, (byte & 8) != 0, (byte & 16) != 0, modes};
 }
 
 void put_ticket(std::string& changes, const Ticket& ticket, const Signer& signer) {

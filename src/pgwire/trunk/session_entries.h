@@ -10,6 +10,7 @@
 #include "log/protocol/lineage.h"
 #include "pgwire/trunk/saved_session.h"
 #include "pgwire/trunk/ticket.h"
+#include "spillway/transaction.h"
 #include "sql/session/resumption.h"
 #include "sql/state/session_profile.h"
 
@@ -28,6 +29,8 @@ struct Standing {
   bool skips_to_sync = false;
   bool owes_ready = false;  // The ReadyForQuery for its last message.
   bool is_pinned = false;   // It holds something that cannot move to another session.
+  // Of a block. They are those with which AND CHAIN would go on.
+  TransactionOptions modes{.isolation = Isolation::read_committed};
 };
 
 // Mark::note.

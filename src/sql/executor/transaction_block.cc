@@ -153,9 +153,10 @@ void TransactionBlock::abort() {
   fail();
 }
 
-void TransactionBlock::lose(Loss loss) {
+void TransactionBlock::lose(Loss loss, const TransactionOptions& modes) {
   make_explicit();
   abort();
+  options_ = first_options_ = modes;
   loss_ = loss;
 }
 

@@ -150,9 +150,9 @@ class TransactionBlock {
   // Fails it for good: no savepoint is left to roll back to.
   void abort();
   // Makes it stand for a block that was open in a session which is gone. The first error in it is 40001, and so
-  // are those of COMMIT and ROLLBACK TO.
+  // are those of COMMIT and ROLLBACK TO. ROLLBACK AND CHAIN goes on with its modes.
   enum class Loss : uint8_t { none, untold, told };
-  void lose(Loss loss);
+  void lose(Loss loss, const TransactionOptions& modes);
   Loss loss() const { return loss_; }
   void tell_of_loss(SqlError& error);
   void note_refusal() { is_refused_ = true; }  // B4.
@@ -207,10 +207,11 @@ class TransactionBlock {
   void forbid_block(std::string_view statement);
   bool has_ended_a_step() const { return has_ended_a_step_; }
   // After each Execute. A statement that forbids a block commits at once, if it is the first of its
-  // transaction.
-  void end_step_of_pipeline() {
-    if (!std::exchange(has_ended_a_step_, true) && wants_no_block_) [[unlikely]] {
-      commit_if_implicit();
+  // transaction. The completion is null if its portal is suspended.
+  void end_step_of_pipeline(const Completion* completion) {
+    if (!std::exchange(has_ended_a_step_, true) && wants_no_block_ && is_open() && !is_explicit())
+        [[unlikely]] {
+      completion != nullptr ? commit({*completion}) : commit();
     }
   }
 

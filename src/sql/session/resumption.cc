@@ -17,6 +17,10 @@ bool Resumption::has_told_of_failure() const {
   return block.has_failed() && block.loss() != TransactionBlock::Loss::untold;
 }
 
+TransactionOptions Resumption::modes_to_chain(bool commits) const {
+  return session_.state_->block.options_to_chain(commits);
+}
+
 bool Resumption::update(SequenceValues& values) const {
   const SessionState& state = *session_.state_;
   if (values.current == state.sequence_values && values.last == state.last_sequence) return false;
@@ -53,10 +57,10 @@ Failure Resumption::restore(const SessionProfile& profile, const SequenceValues&
   return std::make_unique<SqlError>(error);
 }
 
-Failure Resumption::begin_lost_block(bool is_told) try {
+Failure Resumption::begin_lost_block(const TransactionOptions& modes, bool is_told) try {
   SessionState& state = *session_.state_;
   state.begin_chained_transaction();
-  state.block.lose(is_told ? TransactionBlock::Loss::told : TransactionBlock::Loss::untold);
+  state.block.lose(is_told ? TransactionBlock::Loss::told : TransactionBlock::Loss::untold, modes);
   return nullptr;
 } catch (const SqlError& error) {
   return std::make_unique<SqlError>(sqlstate::cannot_connect_now, error.message);

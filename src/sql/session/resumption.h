@@ -27,6 +27,7 @@ class Resumption {
   bool is_pinned() const;
   // Whether its block has failed, and its client has had an error for that.
   bool has_told_of_failure() const;
+  TransactionOptions modes_to_chain(bool commits) const;
   // True if that has changed them.
   bool update(SequenceValues& values) const;
 
@@ -38,7 +39,7 @@ class Resumption {
   // These two are for a new session. A failure is a reason to end it.
   [[nodiscard]] Failure restore(const SessionProfile& profile, const SequenceValues& sequences);
   // In place of the block that the client had open. It has failed, and whatever would go on with it gets 40001.
-  [[nodiscard]] Failure begin_lost_block(bool is_told);
+  [[nodiscard]] Failure begin_lost_block(const TransactionOptions& modes, bool is_told);
 
  private:
   Session& session_;

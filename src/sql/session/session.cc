@@ -245,7 +245,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
       if (max_rows == 0 || !statement.columns()) {
         completion = run.run(plan, state_->client);
         activity.end_statement(statement.plan().fingerprint, completion->rows.value_or(0));
-        return state_->block.end_step_of_pipeline();
+        return state_->block.end_step_of_pipeline(&*completion);
       }
       if (run.bound_plan() == nullptr && !plan.writes_as.empty())
         state_->block.portals().add(*portal.member_);
@@ -256,7 +256,7 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
     const uint64_t rows = run.fetched() - before;
     if (max_rows > 0 && rows == max_rows) completion.reset();
     activity.end_statement(statement.plan().fingerprint, rows, is_first_part);
-    state_->block.end_step_of_pipeline();
+    state_->block.end_step_of_pipeline(completion ? &*completion : nullptr);
   });
 }
 
@@ -289,7 +289,7 @@ Failure Session::run(Pipeline& pipeline, size_t position, absl::FunctionRef<void
     state_->fetched_function = has_fetched ? plan.call_hint.function->id : ObjectId{};
     completion = run.run_fetched(plan, parameters, state_->client);
     state_->activity.end_statement(plan.fingerprint, completion.rows.value_or(0));
-    state_->block.end_step_of_pipeline();
+    state_->block.end_step_of_pipeline(&completion);
   });
 }
 

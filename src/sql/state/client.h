@@ -64,6 +64,7 @@ struct Completion {
 struct CommitAnswer {
   std::optional<Completion> completion = {};
   bool ends_request = false;
+  bool chains = false;  // Another block is open afterwards.
 };
 
 inline SqlError lost_transaction_error() {

@@ -64,8 +64,8 @@ class EndTransaction final : public Command {
     if (commits_ && !block.has_failed()) {
       const Completion completion{"COMMIT"};
       const Place place = session.place_in_message;
-      chains_ || place == Place::amid_query ? block.commit()
-                                            : block.commit({completion, place == Place::last_of_query});
+      place == Place::amid_query ? block.commit()
+                                 : block.commit({completion, place == Place::last_of_query, chains_});
       return completion;
     }
     const bool must_say_so = commits_ && block.has_lost_savepoints();
