@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "io/tasks/priority.h"
 #include "log/protocol/encoding.h"
 #include "memory/flap_damper.h"
 
@@ -82,6 +83,7 @@ void Link::set_flapping(bool is_flapping) {
 bool Link::submit(const Operation& operation) { return outbox_.add(operation); }
 
 void Link::keep_connected() {
+  io::set_hurried(true);  // K3.
   Code last_logged = Code::ok;
   while (!io::is_cancelled()) {
     has_work_.reset();
@@ -109,6 +111,7 @@ Status Link::connect_and_serve(const io::Address& address) {
   const io::Deadline deadline = io::after(connect_limit);
   ASSIGN_OR_RETURN(const auto channel, io::Channel::connect(context_.environment, address, context_.cluster,
                                                             io::Service::memory, deadline, channel_limits));
+  channel->hurry();
   RETURN_IF_ERROR(greet(*channel, deadline));
   monitor_ = {};
   last_heard_ = last_sent_ = last_in_time_ = io::now();
@@ -122,6 +125,7 @@ Status Link::connect_and_serve(const io::Address& address) {
   Status receiving;
   io::TaskGroup receiver(context_.environment);
   receiver.spawn([&] {
+    io::set_hurried(true);
     receiving = receive_replies(*channel);
     channel->close();
     has_work_.wake();
@@ -174,7 +178,6 @@ void Link::abandon_deferred_fetches() {
 Status Link::send_requests(io::Channel& channel) {
   while (channel.is_open()) {
     if (io::is_cancelled() || address_changed_) return error(Code::cancelled, "no longer wanted");
-    if (outbox_.haste() == Outbox::Haste::hurried) io::yield_until_end_of_turn();
     const io::Instant now = io::now();
     if (now >= next_send_time()) take_requests(now);
     write_requests(channel);

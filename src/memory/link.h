@@ -3,6 +3,8 @@
 //   K1. Operations reach the node in the order in which they were submitted, unless they are deferred.
 //   K2. Of every operation that it accepts, the listener hears either an answer or that none will
 //       come. When the node turns late, it hears of every fetch that is still open (R4).
+//   K3. Its tasks go before the clients of their worker. All other workers wait for it, and a fetch would
+//       otherwise pass through that one worker's queue three times (journal/links-go-first.md).
 #pragma once
 
 #include <atomic>

@@ -3,7 +3,9 @@
 //   I1. When messages crowd each other, round trips grow, and so do the batches. So no constant says
 //       what a message costs, and an idle machine waits for next to nothing.
 //   I2. More links wait longer, since each has less to send, and a shorter wait would add more messages.
-// journal/links-and-batching.md has the measurements.
+//   I3. A busy machine gains from waiting about twice as long as a round trip. That is a fraction of a
+//       millisecond more, and next to nothing for an idle machine or beside the way to a distant node.
+// journal/links-and-batching.md and journal/links-go-first.md have the measurements.
 #pragma once
 
 #include <algorithm>
@@ -19,7 +21,10 @@ inline constexpr io::Duration longest_send_interval = std::chrono::milliseconds(
 constexpr io::Duration send_interval_for(io::Duration typical_round_trip, size_t links) {
   constexpr int links_that_double_it = 128;
   const io::Duration extra = typical_round_trip * static_cast<int>(links) / links_that_double_it;
-  return std::min(typical_round_trip + extra, longest_send_interval);
+  constexpr io::Duration round_trip_when_busy = std::chrono::microseconds(600);
+  const io::Duration near = std::min(typical_round_trip, round_trip_when_busy);
+  const io::Duration when_busy = near * near.count() / round_trip_when_busy.count();  // I3.
+  return std::min(typical_round_trip + extra + when_busy, longest_send_interval);
 }
 
 }  // namespace spillway::memory

@@ -19,6 +19,7 @@
 #include "base/checksum.h"
 #include "base/units.h"
 #include "io/channel/handshake.h"
+#include "io/tasks/priority.h"
 
 namespace spillway::io {
 namespace {
@@ -105,7 +106,8 @@ void Channel::write_queued_messages() {
   ByteQueue batch;
   // Unbounded: it waits for work.
   while (has_outgoing_.wait(no_deadline).ok()) {
-    yield_until_end_of_turn();
+    set_hurried(is_hurried_.load(std::memory_order_relaxed));
+    if (!is_hurried()) yield_until_end_of_turn();
     has_outgoing_.reset();
     std::unique_lock lock(latch_);
     std::swap(batch, outgoing_);

@@ -65,6 +65,10 @@ class Channel {
   // Never suspends, so it may be called under a latch. False if the channel is full or has failed.
   bool try_send(const Message& message);
 
+  // For a sender that makes its own batches. Its messages then leave before the worker's other tasks run,
+  // and not at the end of a turn (TP4 in io/tasks/priority.h).
+  void hurry() { is_hurried_ = true; }
+
   // Waits until the queue has been handed to the socket.
   Status flush(Deadline deadline);
   size_t queued_bytes() const { return queued_bytes_.load(std::memory_order_relaxed); }
@@ -102,6 +106,7 @@ class Channel {
   ByteQueue outgoing_;
   std::atomic<size_t> queued_bytes_ = 0;  // Includes those that are being written.
   std::atomic<bool> open_ = true;
+  std::atomic<bool> is_hurried_ = false;
   Status failure_;
   WaitQueue waiting_for_progress_;
   Wakeup has_outgoing_;

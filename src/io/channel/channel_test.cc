@@ -62,6 +62,24 @@ TEST_P(Channels, MessagesFromManyWorkersArriveWholeAndInEachSendersOrder) {
   });
 }
 
+TEST_P(Channels, AHurriedMessageLeavesBeforeTheTasksThatWereReadyRun) {
+  if (GetParam() == World::simulated) GTEST_SKIP() << "a simulated write may suspend";
+  run([](Environment& environment) {
+    const auto server = serve(environment, echo);
+    const auto channel = call(environment, *server);
+    channel->hurry();
+    const auto send = [&] { return channel->send({.payload = "fetch"}, no_deadline); };
+    ASSERT_OK(send());
+    ASSERT_OK(channel->receive(no_deadline).status());
+
+    TaskGroup clients(environment);
+    clients.spawn([&] { EXPECT_EQ(channel->queued_bytes(), 0); });
+    ASSERT_OK(send());
+    clients.join();
+    EXPECT_EQ(must(channel->receive(no_deadline)).payload, "fetch");
+  });
+}
+
 TEST_P(Channels, AReceiveThatTimedOutLosesNothing) {
   run([](Environment& environment) {
     const auto server = serve(environment, echo);

@@ -102,6 +102,24 @@ TEST(Turns, AHurriedTaskRunsFirstUntilItsNextUnitOfWork) {
   });
 }
 
+TEST(Turns, AHurriedTaskRunsFirstWhenItsTimerExpires) {
+  Simulation simulation(1);
+  simulation.run([&] {
+    std::vector<int> order;
+    const Instant time = after(1ms);
+    TaskGroup group(simulation.environment());
+    for (const int number : {0, 1, 2, 3}) {
+      group.spawn([&, number] {
+        set_hurried(number == 2);
+        EXPECT_OK(sleep_until(time));
+        order.push_back(number);
+      });
+    }
+    group.join();
+    EXPECT_EQ(order.front(), 2);
+  });
+}
+
 TEST_P(Tasks, ATimerLeftByAnEarlierWaitDoesNotEndALaterOne) {
   run([](Environment& environment) {
     Wakeup wakeup;

@@ -84,9 +84,7 @@ void Worker::run_ready_tasks(Instant start) {
     Task& task = ready_.pop_front();
     if (!ready_.empty()) ready_.front().fiber.prefetch();
     run(task);
-    if (count % 4 == 0 &&
-        now() - start > (is_long_work_pressing() ? longest_turn_beside_long_work : longest_turn))
-      break;
+    if (now() - start > (is_long_work_pressing() ? longest_turn_beside_long_work : longest_turn)) break;
   }
 }
 
@@ -289,7 +287,12 @@ void Worker::retire(Task& task) {
 // If the withdrawal fails, a wake has won, and the task is on its way to the ready queue (K5).
 void Worker::interrupt(Task& task) {
   Wakeup* wait = task.interruptible_wait;
-  if (wait != nullptr && wait->withdraw(reinterpret_cast<uintptr_t>(&task))) ready_.push_back(task);
+  if (wait == nullptr || !wait->withdraw(reinterpret_cast<uintptr_t>(&task))) return;
+  if (task.is_hurried) {
+    ready_.push_front(task);  // TP4.
+  } else {
+    ready_.push_back(task);
+  }
 }
 
 void Worker::read_inbox() {

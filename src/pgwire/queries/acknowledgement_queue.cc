@@ -1,6 +1,7 @@
 #include "pgwire/queries/acknowledgement_queue.h"
 
 #include "base/preload.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 #include "pgwire/queries/deferred_answers.h"
 
@@ -9,6 +10,7 @@ namespace spillway::pgwire {
 void AcknowledgementQueue::run(Database& database) {
   Transaction waiter(database, Confirmation::deferred);
   LogPosition durable{};
+  io::set_hurried(true);  // Its clients can prepare their next requests while this worker runs the others'.
   while (!io::is_cancelled()) {
     if (io::recent_time() >= retry_at_) {
       retry_at_ = io::no_deadline;
