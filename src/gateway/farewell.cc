@@ -32,9 +32,11 @@ std::string spell_fatal(const sql::SqlError& error) {
 
 }  // namespace
 
-std::string spell(Farewell farewell, bool is_in_doubt) {
+std::string spell(Farewell farewell, ClientState client) {
   sql::SqlError error = error_for(farewell);
-  if (is_in_doubt) {
+  if (client == ClientState::logging_in && error.state == sqlstate::admin_shutdown) {
+    error.state = sqlstate::cannot_connect_now;  // Only then does libpq try the next host in its list.
+  } else if (client == ClientState::in_doubt) {
     error.state = sqlstate::transaction_resolution_unknown;
     error.detail = "A request that has not been answered may or may not have committed.";
   }

@@ -16,8 +16,13 @@ enum class Farewell : uint8_t {
   stopping,
 };
 
-// `is_in_doubt` says that a primary may have been given a request which is not answered.
-std::string spell(Farewell farewell, bool is_in_doubt = false);
+enum class ClientState : uint8_t {
+  logging_in,
+  logged_in,
+  in_doubt,  // A primary may have been given a request which is not answered.
+};
+
+std::string spell(Farewell farewell, ClientState client = ClientState::logging_in);
 std::string spell_protocol_violation(std::string_view reason);
 
 // For a client that has no stream.

@@ -248,6 +248,8 @@ void Gateway::report(MetricsVisitor& visitor) const {
                   shared.lost_links.value());
   visitor.counter("gateway_resumptions_total", "Sessions that went on over a new link.",
                   shared.resumptions.value());
+  visitor.counter("gateway_batches_total", "Messages with frames that were sent to database nodes.",
+                  shared.batches.value());
   constexpr std::string_view closed = "Clients that the gateway itself has closed.";
   visitor.counter("gateway_closed_clients_total", closed, shared.lost_clients.value(), {{"request", "none"}});
   visitor.counter("gateway_closed_clients_total", closed, shared.clients_in_doubt.value(),

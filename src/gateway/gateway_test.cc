@@ -1,4 +1,4 @@
-// The gateway against database nodes that follow a script. end_to_end_test.cc has it against real ones.
+// The gateway against database nodes that follow a script. test/gateway has it against real ones.
 #include "gateway/gateway.h"
 
 #include <gmock/gmock.h>
@@ -114,6 +114,28 @@ TEST(Gateway, WhatAClientSentBeforeItLeftStillRuns) {
     scene.log_in().send(pay);
     EXPECT_THAT(scene.a.frames(), testing::EndsWith("Close(0,reading)"));
     EXPECT_EQ(scene.a.take_data(), pay);
+  });
+}
+
+TEST(Gateway, ARequestWaitsForCompanyOnlyOnABusyLinkAndOutsideATransaction) {
+  with_scene([](Scene& scene) {
+    scene.simulation.network().set_delay({10us, 10us});
+    std::vector<TestClient> clients;
+    for (uint32_t id = 0; id < 40; ++id) clients.push_back(scene.log_in(StreamId{id}));
+    scene.a.send({frames::Reply{first, frame('Z', "T")}, frames::Mark{first, login_bytes, "open"}});
+    scene.a.frames();
+    const auto arrives_within = [&](TestClient& client, io::Duration time) {
+      client.send(pay);
+      wait(time);
+      const bool has_arrived = !scene.a.take_data().empty();
+      wait(500us);
+      EXPECT_EQ(scene.a.take_data().empty(), has_arrived);
+      return has_arrived;
+    };
+    EXPECT_TRUE(arrives_within(clients[1], 200us));
+    for (size_t id = 2; id < 39; ++id) arrives_within(clients[id], 200us);
+    EXPECT_FALSE(arrives_within(clients[39], 200us));
+    EXPECT_TRUE(arrives_within(clients[0], 200us));
   });
 }
 
@@ -243,6 +265,9 @@ TEST(Gateway, AfterTheHoldTimeoutOnlyARequestThatWasSentIsInDoubt) {
     EXPECT_EQ(sent.replies(9s), "silence");
     EXPECT_EQ(sent.replies(2s), "E(FATAL 08007) closed");
     EXPECT_EQ(held.replies(), "E(FATAL 57P01) closed");
+    TestClient newcomer = scene.connect();
+    newcomer.send(pgwire::startup_packet());
+    EXPECT_EQ(newcomer.replies(11s), "E(FATAL 57P03) closed");
     EXPECT_EQ(idle.replies(1min), "silence");
   });
 }
@@ -285,6 +310,17 @@ TEST(Gateway, RequestsWaitInTheClientUntilThereIsCredit) {
     EXPECT_TRUE(data + scene.a.take_data() == flood);
     scene.fail_over();
     EXPECT_EQ(scene.b.frames(), fmt::format("Resume(0,in,{0},{1},{0})", login_bytes, greeting_bytes));
+  });
+}
+
+TEST(Gateway, ThePrimaryHearsOfAClientThatLeavesWhileItsRequestsWaitForCredit) {
+  with_scene([](Scene& scene) {
+    for (const size_t bytes : {20 * KiB, 200 * KiB}) {
+      const StreamId stream = bytes == 20 * KiB ? first : second;
+      scene.log_in(stream).send(query_message(std::string(bytes, ' ')));
+      wait(600ms);
+      EXPECT_THAT(scene.a.frames(), testing::EndsWith(fmt::format("Close({})", raw(stream))));
+    }
   });
 }
 

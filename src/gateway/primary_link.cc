@@ -19,6 +19,9 @@ constexpr io::Duration last_patience = 1500ms;
 constexpr io::Duration hurried_retry_delay = 50ms;
 constexpr io::Duration usual_retry_delay = 300ms;
 constexpr size_t full_batch_bytes = 256 * KiB;
+// They cut the packets to a busy primary to a third (journal/gateway.md).
+constexpr size_t batches_in_flight = 8;
+constexpr io::Duration longest_wait_for_company = 400us;
 
 }  // namespace
 
@@ -36,6 +39,17 @@ bool PrimaryLink::is_listed(const io::Address& node) const {
 }
 
 void PrimaryLink::send(const frames::GatewayFrame& frame) {
+  add_to_batch(frame);
+  current_->is_due.wake();
+}
+
+// By Little's law, that part of the requests in flight arrives within the same part of their usual latency.
+void PrimaryLink::send_in_company(const frames::Data& request) {
+  add_to_batch(request);
+  if (++current_->gathered_requests >= requests_in_flight_ / batches_in_flight) current_->is_due.wake();
+}
+
+void PrimaryLink::add_to_batch(const frames::GatewayFrame& frame) {
   CHECK(is_connected());
   if (current_->batch.empty()) {
     current_->has_frames.wake();
@@ -84,6 +98,7 @@ Status PrimaryLink::converse(const io::Address& node, Connection& connection,
   frames::put_gateway_frame(
       connection.batch, frames::Hello{.gateway = shared_.id, .index = index_, .name = shared_.options.name});
   connection.has_frames.wake();
+  connection.is_due.wake();
   io::TaskGroup sender(shared_.environment);
   sender.spawn([&] { send_batches(connection); });
   while (current_ == &connection || is_listed(node)) {
@@ -151,6 +166,7 @@ void PrimaryLink::drop_current() {
 void PrimaryLink::send_batches(Connection& connection) {
   std::string leaving;
   const auto send_leaving = [&] {
+    if (!leaving.empty()) shared_.batches.add();
     // Unbounded: only this task waits for a frozen node, until the connection is given up.
     return connection.channel->send({.type = frames::batch_message, .payload = leaving}, io::no_deadline)
         .ok();
@@ -159,11 +175,14 @@ void PrimaryLink::send_batches(Connection& connection) {
     if (connection.full_batches.empty()) {
       const Status woken = connection.has_frames.wait(io::recent_time() + frames::heartbeat_interval);
       if (woken.is(Code::cancelled)) return;
+      if (woken.ok()) connection.is_due.wait(io::recent_time() + longest_wait_for_company).ignore();
       io::yield_until_end_of_turn();  // PL4.
     }
     leaving.clear();
     if (connection.full_batches.empty()) {
       connection.has_frames.reset();
+      connection.is_due.reset();
+      connection.gathered_requests = 0;
       leaving.swap(connection.batch);
     } else {
       leaving.swap(connection.full_batches.front());

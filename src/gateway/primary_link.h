@@ -4,7 +4,8 @@
 //   PL2. One connection at a time is the current one. Frames of any other are never passed on.
 //   PL3. Silence alone ends no connection, since a primary that has only paused still has its sessions. It is
 //        replaced once another node leads, or once the same node answers a new call but not the old one.
-//   PL4. All frames of one turn of the worker leave in one write.
+//   PL4. All frames of one turn of the worker leave in one write. While many requests are in flight, a new one may
+//        also wait for company, by a small part of the time that its answer will take anyway.
 #pragma once
 
 #include <deque>
@@ -45,6 +46,9 @@ class PrimaryLink {
   bool is_live() const { return is_connected() && io::now() < current_->last_heard + longest_silence; }
   // Only while it is connected. It never waits, so credits must bound what is sent.
   void send(const frames::GatewayFrame& frame);
+  // The same, for a request whose client holds nothing that others could be waiting for (PL4).
+  void send_in_company(const frames::Data& request);
+  void count_request_in_flight(bool begins) { begins ? ++requests_in_flight_ : --requests_in_flight_; }
 
  private:
   struct Connection {
@@ -53,9 +57,12 @@ class PrimaryLink {
     io::Instant last_heard{};
     std::deque<std::string> full_batches;
     std::string batch;
+    size_t gathered_requests = 0;
     io::Wakeup has_frames;
+    io::Wakeup is_due;
   };
 
+  void add_to_batch(const frames::GatewayFrame& frame);
   void follow(const io::Address& node);
   Result<std::unique_ptr<io::Channel>> call(const io::Address& node, io::Duration patience);
   Status converse(const io::Address& node, Connection& connection, std::unique_ptr<io::Channel>& successor);
@@ -72,6 +79,7 @@ class PrimaryLink {
   std::vector<io::Address> listed_;
   std::set<io::Address> followed_;
   Connection* current_ = nullptr;
+  size_t requests_in_flight_ = 0;
   io::Signal has_lost_primary_;
   std::vector<frames::PrimaryFrame> received_;
   io::TaskGroup tasks_;

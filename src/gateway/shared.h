@@ -79,6 +79,7 @@ struct Shared {
   Counter lost_clients;
   Counter clients_in_doubt;
   Counter lost_links;
+  Counter batches;
   Counter request_bytes;
   Counter reply_bytes;
 };

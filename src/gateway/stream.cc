@@ -9,7 +9,7 @@ namespace spillway::gateway {
 namespace {
 
 constexpr size_t least_read_bytes = 2 * KiB;
-constexpr io::Duration time_between_looks_at_client = std::chrono::seconds(1);
+constexpr io::Duration time_between_looks_at_client = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -35,6 +35,11 @@ void Stream::set_phase(Phase phase) {
   const auto waits = [](Phase one) { return one == Phase::held || one == Phase::resuming; };
   if (waits(phase) != waits(phase_)) waits(phase) ? ++shared_.held_clients : --shared_.held_clients;
   phase_ = phase;
+  set_in_flight(false);
+}
+
+void Stream::set_in_flight(bool is_in_flight) {
+  if (std::exchange(is_in_flight_, is_in_flight) != is_in_flight) link_.count_request_in_flight(is_in_flight);
 }
 
 void Stream::read_requests() {
@@ -42,8 +47,7 @@ void Stream::read_requests() {
   while (!has_ended()) {
     if (io::is_cancelled()) return end(Farewell::stopping);
     if (has_client_left_ || !requests_.has_room()) {
-      const bool has_changed = changed_.wait(io::after(time_between_looks_at_client)).ok();
-      if (!has_changed && is_held() && client_.socket.has_peer_closed()) note_client_has_left();
+      await_credit();
       continue;
     }
     // Unbounded: the primary applies the session's timeouts, and end() stops the read.
@@ -64,11 +68,23 @@ void Stream::read_requests() {
   }
 }
 
+// The primary would learn that the client has gone only after the bytes that wait here. If its statement waits
+// too, it would keep its locks for as long (X3).
+void Stream::await_credit() {
+  const bool is_stuck = changed_.wait(io::after(time_between_looks_at_client)).is(Code::timed_out);
+  if (is_stuck && requests_.has_unsent() && (has_client_left_ || client_.socket.has_peer_closed()))
+    end_with({});
+}
+
 void Stream::send_requests() {
   if (phase_ != Phase::flowing) return;
   const uint64_t limit = replies_.end() == 0 ? client_.startup_packet.size() : request_limit_;  // ST2.
-  for (Bytes bytes; !(bytes = requests_.take_unsent(limit, frames::max_data_bytes)).empty();)
-    link_.send(frames::Data{place_.stream, replies_.released(), bytes});
+  for (Bytes bytes; !(bytes = requests_.take_unsent(limit, frames::max_data_bytes)).empty();) {
+    const frames::Data data{place_.stream, replies_.released(), bytes};
+    const bool may_wait = bookmark_ && !is_in_transaction_ && !is_in_flight_;
+    set_in_flight(true);
+    may_wait ? link_.send_in_company(data) : link_.send(data);
+  }
   if (is_copying_) requests_.forget_sent();  // No primary would take it a second time.
   if (has_client_left_ && !requests_.has_unsent() && !std::exchange(has_sent_close_, true))
     link_.send(frames::Close{place_.stream, /*is_reading=*/true});
@@ -150,7 +166,8 @@ void Stream::end(Farewell farewell) {
   if (has_ended()) return;
   const bool is_in_doubt = key_ && requests_.has_ever_sent_from(answered_);  // ST3.
   if (!has_client_left_) (is_in_doubt ? shared_.clients_in_doubt : shared_.lost_clients).add();
-  end_with(spell(farewell, is_in_doubt));
+  using enum ClientState;
+  end_with(spell(farewell, is_in_doubt ? in_doubt : key_ ? logged_in : logging_in));
 }
 
 void Stream::end_with(Bytes last_message) {
@@ -202,6 +219,7 @@ void Stream::take(const frames::Mark& frame) {
   if (frame.answered < answered_ || frame.answered > requests_.end() || !saved_.apply(frame.changes))
     return end(Farewell::session_lost);
   answered_ = frame.answered;
+  if (!awaits_answer()) set_in_flight(false);
   requests_.forget_before(std::max(answered_, requests_.kept_from()));
   if (!bookmark_) bookmark_ = Bookmark{};
   bookmark_->note = frame.note;
@@ -232,7 +250,7 @@ void Stream::settle() {
   note_progress_of_replies();
   if (!requests_.has_unsent() && !is_copying_) return;
   send_requests();
-  if (requests_.has_room()) changed_.notify();
+  changed_.notify();
 }
 
 void Stream::note_progress_of_replies() {

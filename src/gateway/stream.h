@@ -80,11 +80,13 @@ class Stream {
 
   void open();
   void resume();
+  void await_credit();
   void send_requests();
   void note_client_has_left();
   void note_progress_of_replies();
   void end_with(Bytes last_message);
   void set_phase(Phase phase);
+  void set_in_flight(bool is_in_flight);
 
   Shared& shared_;
   PrimaryLink& link_;
@@ -92,6 +94,7 @@ class Stream {
   const Client& client_;
   Phase phase_ = Phase::ended;
   bool is_known_to_primary_ = false;
+  bool is_in_flight_ = false;  // As the link has counted it.
   bool has_client_left_ = false;
   bool has_sent_close_ = false;
   bool is_copying_ = false;

@@ -3,6 +3,7 @@
 #include <type_traits>
 
 #include "base/check.h"
+#include "base/preload.h"
 
 namespace spillway::gateway {
 namespace {
@@ -127,6 +128,10 @@ void Trunk::route(const auto& frame) {
 
 // A client gets all that a batch has for it in one write.
 void Trunk::on_frames(std::span<const frames::PrimaryFrame> batch) {
+  for (const frames::PrimaryFrame& frame : batch) {  // The streams have gone cold since their requests.
+    const auto* reply = std::get_if<frames::Reply>(&frame);
+    if (const Stream* stream = reply != nullptr ? find(reply->stream) : nullptr) preload_object(*stream);
+  }
   for (const frames::PrimaryFrame& frame : batch) std::visit([this](const auto& one) { route(one); }, frame);
   for (const uint32_t id : unsettled_) {
     slots_[id].is_unsettled = false;

@@ -2,6 +2,7 @@
 import asyncio
 import contextlib
 import re
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ import psycopg
 import pytest
 
 from clients.raw import SYNC, Raw, bind, execute, frame, parse, query
-from harness import Background, eventually
+from harness import Background, eventually, is_running
 
 from .helpers import Fault, answer_of, await_statement, connect_through, dsn_through, one, state_of
 
@@ -146,7 +147,7 @@ def test_no_statement_of_a_lost_transaction_runs_outside_it(cluster, ledger):
             assert answer_of(committing.send(query("COMMIT"))) == "E(40001) Z(I)"
             assert answer_of(rewinding.send(query("ROLLBACK TO here"))).endswith("Z(E)")
             for session in (going_on, rewinding, waiting):
-                assert answer_of(session.send(query("COMMIT"))) == "C(ROLLBACK) Z(I)"
+                assert answer_of(session.send(query("COMMIT"))) == "E(40001) Z(I)"
     assert cluster.sql("SELECT count(*), (SELECT sum(balance) FROM account) FROM posting") == [(0, 0)]
 
 
@@ -195,3 +196,29 @@ def test_new_clients_are_held_while_there_is_no_primary(cluster):
         cluster.up()
         with newcomer.result() as connection:
             assert one(connection, "SELECT 1") == 1
+
+
+def test_clients_outlive_a_restart_of_all_nodes_but_not_a_log_that_has_gone_back(start_cluster, tmp_path):
+    cluster = start_cluster(gateways=1, log_limit="64MiB")
+    disks = [path for path in cluster.directory.iterdir() if path.name not in ("logs", "run") and path.is_dir()]
+
+    def kill_all_but_the_gateway():
+        for node in cluster.status()["nodes"]:
+            if node["role"] != "gateway":
+                cluster.signal(node["name"], signal.SIGKILL)
+                eventually(lambda pid=node["pid"]: not is_running(pid))
+
+    cluster.sql("CREATE TABLE posting (account int)")
+    with Raw(dsn_through(cluster)) as payer:
+        kill_all_but_the_gateway()
+        subprocess.run(["cp", "--archive", "--sparse=always", *disks, tmp_path], check=True)
+        cluster.up()
+        assert answer_of(payer.send(query("INSERT INTO posting VALUES (1)"))) == "C(INSERT 0 1) Z(I)"
+
+        kill_all_but_the_gateway()
+        for disk in disks:
+            shutil.rmtree(disk)
+            shutil.move(tmp_path / disk.name, disk)
+        cluster.up()
+        assert payer.outcome() == ["57P01", "closed"]
+    assert postings(cluster) == 0
