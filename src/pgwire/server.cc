@@ -96,6 +96,7 @@ struct Server::Parts {
             [this](std::unique_ptr<trunk::Stream> stream) { enqueue(std::move(stream), io::worker_index()); },
         .resume =
             [this, &of](std::unique_ptr<trunk::Stream> stream, trunk::ResumeRequest request) {
+              if (all_sockets() >= max_sockets) return stream->detach();  // Its gateway tries again.
               ++sockets_of_worker[io::worker_index()];
               auto serve = [this, &of, stream = std::move(stream), request = std::move(request)]() mutable {
                 reception.resume(std::move(stream), std::move(request), of.engine);

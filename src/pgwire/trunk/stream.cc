@@ -69,9 +69,13 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
 void Stream::give_credit() {
   if (request_limit_ - read_ > window_bytes_ / 2) return;
   const bool is_filled = request_limit_ - read_ == input_.size() - input_taken_;
-  const bool may_grow = MemoryAccount::bytes_of_process() < static_cast<size_t>(MemoryNeed::spillable);
-  window_bytes_ = is_filled && may_grow ? std::min(2 * window_bytes_, widest_window_bytes)
-                                        : std::max<size_t>(window_bytes_ / 4 * 3, first_request_limit);
+  const size_t wider = std::min(2 * window_bytes_, widest_window_bytes);
+  if (is_filled && owner_ != nullptr && wider_window_.try_resize(wider - first_request_limit, MemoryNeed::spillable)) {
+    window_bytes_ = wider;
+  } else {
+    window_bytes_ = std::max<size_t>(window_bytes_ / 4 * 3, first_request_limit);
+    wider_window_.resize(window_bytes_ - first_request_limit);
+  }
   request_limit_ = read_ + window_bytes_;
   outbox_.put(Credit{.stream = id_, .limit = request_limit_});
 }
@@ -83,6 +87,7 @@ bool Stream::take(const Data& data) {
   if (const uint64_t kept = replied_ - acknowledged_; kept < recent_.size())
     kept == 0 ? empty_out(recent_) : void(recent_.erase(0, recent_.size() - kept));
   if (input_taken_ > unread) input_.erase(0, std::exchange(input_taken_, 0));
+  const ChargedTo owner(account_);
   input_ += data.bytes;
   readable_.wake();
   return true;
@@ -122,7 +127,7 @@ void Stream::send(Bytes bytes) {
   outbox_.put(Reply{.stream = id_, .bytes = bytes});
   batch_of_last_reply_ = outbox_.batch_number();
   replied_ += bytes.size();
-  const ChargedTo nobody(nullptr);  // Any task may be the one that sends.
+  const ChargedTo owner(account_);
   if (recent_.size() + bytes.size() > most_recent_bytes) recent_.clear();
   if (bytes.size() <= most_recent_bytes) recent_ += bytes;
 }
@@ -190,6 +195,8 @@ void Stream::detach() {
 void Stream::set_owner(Owner* owner) {
   CHECK((owner == nullptr) != (owner_ == nullptr));
   owner_ = owner;
+  account_ = owner == nullptr ? nullptr : MemoryContext::current().account;
+  wider_window_.resize(0);
   checkpoints_.clear();
   trunk_->count_session(owner != nullptr);
 }

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "io/network.h"
 #include "pgwire/trunk/outbox.h"
 #include "pgwire/wire/link.h"
@@ -114,6 +115,7 @@ class Stream final : public io::Socket {
   const StreamId id_;
   const bool is_resumed_;
   Owner* owner_ = nullptr;
+  MemoryAccount* account_ = nullptr;  // The owner's, which pays for the buffers whatever task fills them.
   const io::Instant opened_at_ = io::recent_time();
 
   std::string input_;
@@ -121,6 +123,7 @@ class Stream final : public io::Socket {
   uint64_t read_ = 0;
   uint64_t request_limit_ = first_request_limit;
   size_t window_bytes_ = first_request_limit;
+  MemoryReservation wider_window_;
   bool is_reading_ = false;
   io::Wakeup readable_;
 
