@@ -92,14 +92,25 @@ struct Gateway::Parts {
     // Turning the newcomer away instead would let strangers keep everybody out.
     if (all_sockets() >= max_sockets && !lobby.evict_oldest())
       return error(Code::overloaded, "too many sockets");
-    const size_t worker =
-        std::min_element(sockets_of_worker.begin(), sockets_of_worker.end()) - sockets_of_worker.begin();
+    const size_t worker = least_loaded_worker();
     ++sockets_of_worker[worker];
     clients.spawn_on(worker, [this, worker, socket = std::move(socket)]() mutable {
       receive(std::move(socket));
       --sockets_of_worker[worker];
     });
     return {};
+  }
+
+  // By its clients for each trunk, since it is the primary's workers that must be loaded evenly.
+  size_t least_loaded_worker() const {
+    const auto load = [this](size_t worker) {
+      return static_cast<double>(sockets_of_worker[worker]) /
+             static_cast<double>(groups[worker]->trunk_count());
+    };
+    size_t least = 0;
+    for (size_t worker = 1; worker < groups.size(); ++worker)
+      least = load(worker) < load(least) ? worker : least;
+    return least;
   }
 
   size_t all_sockets() const {

@@ -16,13 +16,15 @@ void TrunkGroup::grow_to(size_t trunks) {
     trunks_.push_back(std::make_unique<Trunk>(
         shared_, index, [this](const frames::Welcome& welcome) { note_welcome(welcome); }));
   }
+  trunk_count_ = trunks_.size();
 }
 
-// A stream stays on its trunk, and a trunk keeps one worker of the primary busy at most.
+// A stream stays on its trunk, and a trunk on one worker of the primary. So each of those must get equally many.
 void TrunkGroup::note_welcome(const frames::Welcome& welcome) {
   const size_t workers = shared_.environment.worker_count();
-  const size_t share = welcome.workers / workers + (io::worker_index() < welcome.workers % workers ? 1 : 0);
-  if (may_grow_) grow_to(share);
+  const size_t theirs = std::max<size_t>(welcome.workers, 1);
+  const size_t all_trunks = (workers + theirs - 1) / theirs * theirs;
+  if (may_grow_) grow_to(all_trunks / workers + (io::worker_index() < all_trunks % workers ? 1 : 0));
   is_sized_ = true;
   sized_.notify();
 }

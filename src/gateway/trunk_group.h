@@ -1,6 +1,7 @@
 // TrunkGroup is one worker's share of a gateway: its trunks, and so its clients. No traffic passes between workers.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -18,6 +19,9 @@ class TrunkGroup {
     return trunk % shared.environment.worker_count();
   }
 
+  // Any thread may ask.
+  size_t trunk_count() const { return trunk_count_; }
+
   void serve(const Client& client);
   // `place` is given if the key belongs to a client of this worker.
   void cancel(CancelKey key, std::optional<StreamPlace> place);
@@ -28,6 +32,7 @@ class TrunkGroup {
   void note_welcome(const frames::Welcome& welcome);
 
   Shared& shared_;
+  std::atomic<size_t> trunk_count_ = 0;
   bool may_grow_;
   bool is_sized_;
   io::Signal sized_;

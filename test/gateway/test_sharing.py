@@ -147,3 +147,9 @@ def test_tls_ends_at_the_gateway_and_channel_binding_holds(start_cluster):
         assert connection.pgconn.ssl_in_use
         assert one(connection, "SELECT length(%s)", ("x" * 1_000_000,)) == 1_000_000
         connection.cancel()
+
+
+def test_each_worker_of_the_primary_gets_equally_many_links(start_cluster):
+    cluster = start_cluster(gateways=1, gateway_workers=3, database_workers=2, standbys=0)
+    eventually(lambda: cluster.metrics("gateway-0")["spillway_gateway_live_links"] == 4)
+    assert cluster.metrics("gateway-0")["spillway_gateway_links"] == 4
