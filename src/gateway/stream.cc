@@ -81,7 +81,8 @@ void Stream::send_requests() {
   const uint64_t limit = replies_.end() == 0 ? client_.startup_packet.size() : request_limit_;  // ST2.
   for (Bytes bytes; !(bytes = requests_.take_unsent(limit, frames::max_data_bytes)).empty();) {
     const frames::Data data{place_.stream, replies_.released(), bytes};
-    const bool may_wait = bookmark_ && !is_in_transaction_ && !is_in_flight_;
+    // A driver may hold up a whole thread for a Parse, as pgbench does.
+    const bool may_wait = bookmark_ && !is_in_transaction_ && !is_in_flight_ && bytes.front() != 'P';
     set_in_flight(true);
     may_wait ? link_.send_in_company(data) : link_.send(data);
   }
