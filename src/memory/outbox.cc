@@ -102,6 +102,7 @@ void Outbox::count_as_answered(const Request& request) {
 
 Request& Outbox::append(const Operation& operation) {
   Request& request = open_request();
+  const size_t bytes_before = request.operations.size();
   write_operation(request.operations, operation);
   // The sender has read this memory last, and the next latch would wait for the write to get it back.
   if (request.operations.size() + 2 * bytes_preloaded_ahead <= request.operations.capacity())
@@ -109,7 +110,7 @@ Request& Outbox::append(const Operation& operation) {
                       bytes_preloaded_ahead);
   if (operation.action == Action::fetch) request.tags.push_back(operation.tag);
   request.fetches += returns_bytes(operation.action) ? 1 : 0;
-  backlog_bytes_.store(backlog_bytes_ + operation.encoded_size(), std::memory_order_relaxed);
+  backlog_bytes_.store(backlog_bytes_ + request.operations.size() - bytes_before, std::memory_order_relaxed);
   ends_[0].store(&request, std::memory_order_relaxed);
   ends_[1].store(request.operations.data() + request.operations.size(), std::memory_order_relaxed);
   ends_[2].store(request.tags.data() + request.tags.size(), std::memory_order_relaxed);

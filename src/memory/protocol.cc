@@ -1,7 +1,7 @@
 // The messages. Sizes in brackets are in bytes, and numbers are little-endian.
 //
 //   Type           From     Payload                                  Attachment
-//   1 hello        primary  protocol version (8 bytes, now 5),       the lineage of its log. The node gives
+//   1 hello        primary  protocol version (8 bytes, now 6),       the lineage of its log. The node gives
 //                           epoch (8)                                up all its pages unless that includes
 //                                                                    them
 //   2 welcome      node     incarnation (8), the one whose pages
@@ -20,13 +20,13 @@
 // Requests are pipelined. Each gets one reply, in order, and its operations are done in order. A request has
 // at most 64 fetches and lists, and the primary ends it once it reaches 256 KiB.
 //
-// An operation is a page id (8), a version (8), the size of its body (4), an action (1), whether it is a
-// scan's fetch and so no use of the page (1), two zeros and the body. An answer is an outcome (1), a zero,
-// and the size of its copy (2).
+// An operation is an action (1), then as varints a page id, a version and the size of its body, and then the
+// body. The action's top bit is set in a scan's fetch, which is no use of the page. An answer is an outcome
+// (1), a zero, and the size of its copy (2).
 //
 //   Action   Body                                            The node
-//   1 fetch  nothing, or the keys of a slice: size of the    gives its copy, unless that is older than
-//            lower key (4), lower key, upper key             version, in which case it gives it up
+//   1 fetch  nothing, or the keys of a slice                 gives its copy, unless that is older than
+//                                                            version, in which case it gives it up
 //   2 probe  nothing                                         answers as for a fetch, without the copy, and
 //                                                            awaits the page no longer
 //   3 park   a sealed page                                   keeps it
@@ -41,9 +41,13 @@
 // The outcomes are 1 done, 2 absent, 3 another version, 4 damaged, and 5 awaited, whose copy is the old
 // holder. A copy that fails its checksums, or that has missed a record, is answered as damaged and given up.
 //
+// The keys of a slice begin with a varint, which is twice the size of the lower key, and one more if the
+// upper key begins with the lower. Then come the lower key, unless that is so, and the upper.
+//
 // A copy of 16,384 bytes is a sealed page. A shorter one is the image of a slice. The node gives the whole
 // page when a slice was not asked for, when the page is not a leaf, when none of the keys lies inside its
-// fences, or when the slice would be no smaller.
+// fences, or when the slice would be no smaller. A slice of just the version and the keys that were asked for
+// is abridged: the checksum of its whole image (4), a two, its absent bytes (2), its root (4) and its entries.
 //
 // A message of another type, size or version, or a request that does not parse, gets a refusal. None of that
 // request is done, and other connections go on. A reply that does not match its request makes the primary
@@ -52,40 +56,67 @@
 
 #include <array>
 
+#include "base/varint.h"
+#include "page/page_editor.h"
+
 namespace spillway::memory {
 namespace {
 
-struct OperationHeader {
-  PageId page;
-  Lsn version;
-  uint32_t body_size;
-  Action action;
-  uint8_t is_for_scan;
-  std::array<uint8_t, 2> reserved;
+struct OperationHead {
+  Action action : 7;
+  bool is_for_scan : 1;
 };
 
-static_assert(sizeof(OperationHeader) == 24);
+using OperationHeader = std::array<char, sizeof(OperationHead) + 3 * max_varint_bytes>;
+
+Bytes encode_header(const Operation& operation, OperationHeader& room) {
+  char* end = copy_bytes(room.data(), bytes_of(OperationHead{operation.action, operation.is_for_scan}));
+  for (const uint64_t number : {raw(operation.page), raw(operation.version), operation.body.size()})
+    end = put_varint(end, number);
+  return {room.data(), end};
+}
+
+struct [[gnu::packed]] AbridgedHeader {
+  static constexpr uint8_t mark_of_abridgement = 2;
+
+  uint32_t checksum;
+  uint8_t mark = mark_of_abridgement;  // Where an image says whether it is a slice.
+  uint16_t absent_bytes;
+  RootId root;
+};
+
+// What precedes the entries in the image of a slice that is just what was asked for.
+void write_expected_start(const Operation& fetch, page::KeySpan keys, AbridgedHeader header, Encoder out) {
+  out.put(page::ImageHeader{.checksum = header.checksum,
+                            .is_slice = 1,
+                            .is_quarantined = 0,
+                            .absent_bytes = header.absent_bytes,
+                            .id = fetch.page,
+                            .lsn = fetch.version});
+  page::write_shape(out, {.root = header.root, .fences = keys});
+}
 
 }  // namespace
 
-size_t Operation::encoded_size() const { return sizeof(OperationHeader) + body.size(); }
+size_t Operation::encoded_size() const {
+  OperationHeader room;
+  return encode_header(*this, room).size() + body.size();
+}
 
 void write_operation(std::string& request, const Operation& operation) {
-  const OperationHeader header{.page = operation.page,
-                               .version = operation.version,
-                               .body_size = static_cast<uint32_t>(operation.body.size()),
-                               .action = operation.action,
-                               .is_for_scan = operation.is_for_scan};
-  Encoder(request).put(header).put_raw(operation.body);
+  OperationHeader room;
+  Encoder(request).put_raw(encode_header(operation, room)).put_raw(operation.body);
 }
 
 std::optional<Operation> read_operation(Decoder& request) {
   if (request.at_end()) return std::nullopt;
-  const auto header = request.get<OperationHeader>();
-  const Bytes body = request.get_raw(header.body_size);
-  if (header.action < Action::fetch || header.action > Action::list) request.fail();
+  const auto head = request.get<OperationHead>();
+  const PageId page{get_varint(request)};
+  const Lsn version{get_varint(request)};
+  const Bytes body = request.get_raw(get_varint(request));
+  if (head.action < Action::fetch || head.action > Action::list) request.fail();
   if (!request.ok()) return std::nullopt;
-  return Operation{header.action, header.page, header.version, body, /*tag=*/0, header.is_for_scan != 0};
+  return Operation{head.action, page, version, body, /*tag=*/0, head.is_for_scan};
 }
 
 Result<Occupancy> read_reply(Bytes request, const io::Message& reply, AnswerVisitor visit) {
@@ -105,21 +136,53 @@ Result<Occupancy> read_reply(Bytes request, const io::Message& reply, AnswerVisi
 }
 
 KeysBody write_keys(page::KeySpan keys, bool includes_upper) {
+  const bool shares_bytes = keys.upper.starts_with(keys.lower);
+  KeysBody body(max_varint_bytes + keys.lower.size() + keys.upper.size() + 1);
+  char* end = put_varint(body.data(), 2 * keys.lower.size() + (shares_bytes ? 1 : 0));
+  end = copy_bytes(shares_bytes ? end : copy_bytes(end, keys.lower), keys.upper);
   // The key that follows `upper` is `upper` and a zero.
-  KeysBody body(sizeof(uint32_t) + keys.lower.size() + keys.upper.size() + (includes_upper ? 1 : 0));
-  store(body.data(), static_cast<uint32_t>(keys.lower.size()));
-  copy_bytes(copy_bytes(body.data() + sizeof(uint32_t), keys.lower), keys.upper);
+  body.resize(end - body.data() + (includes_upper ? 1 : 0));
   return body;
 }
 
 std::optional<page::KeySpan> read_keys(Bytes body) {
   Decoder in(body);
-  const Bytes lower = in.get_sized();
-  return in.ok() ? std::optional(page::KeySpan{lower, in.rest()}) : std::nullopt;
+  const uint64_t code = get_varint(in);
+  const Bytes both = in.rest();
+  const Bytes lower = in.get_raw(code / 2);
+  return in.ok() ? std::optional(page::KeySpan{lower, code % 2 == 1 ? both : in.rest()}) : std::nullopt;
+}
+
+void abridge_slice(const Operation& fetch, std::string& copies, size_t start) {
+  const size_t size = copies.size() - start;
+  const std::optional<page::KeySpan> keys = read_keys(fetch.body);
+  if (size == page::page_bytes || !keys) return;
+  Decoder image(Bytes(copies).substr(start));
+  const auto header = image.get<page::ImageHeader>();
+  const AbridgedHeader abridged{
+      .checksum = header.checksum, .absent_bytes = header.absent_bytes, .root = image.get<RootId>()};
+  write_expected_start(fetch, *keys, abridged, Encoder(copies));  // For a moment, in place of a buffer.
+  const Bytes expected = Bytes(copies).substr(start + size);
+  const size_t known_bytes = Bytes(copies).substr(start, size).starts_with(expected) ? expected.size() : 0;
+  copies.resize(start + size);
+  if (known_bytes > 0) copies.replace(start, known_bytes, bytes_of(abridged));
+}
+
+Bytes unabridged(const Operation& fetch, Bytes copy, std::string& room) {
+  Decoder in(copy);
+  const auto header = in.get<AbridgedHeader>();
+  const std::optional<page::KeySpan> keys = read_keys(fetch.body);
+  if (copy.size() == page::page_bytes || header.mark != AbridgedHeader::mark_of_abridgement || !keys)
+    return copy;
+  room.clear();
+  room.reserve(2 * sizeof(page::ImageHeader) + 2 * fetch.body.size() + copy.size());
+  write_expected_start(fetch, *keys, header, Encoder(room));
+  return room.append(in.rest());
 }
 
 bool read_copy(const Operation& fetch, Bytes copy, page::Page& out) {
-  if (copy.size() != page::page_bytes) return !fetch.body.empty() && out.read_image(copy).ok();
+  if (std::string room; copy.size() != page::page_bytes)
+    return !fetch.body.empty() && out.read_image(unabridged(fetch, copy, room)).ok();
   copy_bytes(out.data(), copy);
   return out.verify().ok() && !out.is_slice();
 }

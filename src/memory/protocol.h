@@ -21,7 +21,7 @@
 
 namespace spillway::memory {
 
-inline constexpr uint64_t protocol_version = 5;
+inline constexpr uint64_t protocol_version = 6;
 
 // A request ends with the operation that reaches either bound, which bounds its reply too.
 inline constexpr size_t max_request_bytes = 256 * KiB;
@@ -106,7 +106,7 @@ enum class Outcome : uint8_t {
 };
 
 // A reply's payload is an Occupancy and the answers. Their copies follow in the attachment: a
-// sealed page, or the image of a slice, which is always shorter.
+// sealed page, or a slice, which is always shorter.
 struct Answer {
   Outcome outcome{};
   uint8_t reserved = 0;
@@ -127,6 +127,12 @@ Result<Occupancy> read_reply(Bytes request, const io::Message& reply, AnswerVisi
 using KeysBody = absl::InlinedVector<char, 128>;
 KeysBody write_keys(page::KeySpan keys, bool includes_upper);
 std::optional<page::KeySpan> read_keys(Bytes body);
+
+// `copies` ends with the answer to `fetch`, which begins at `start`. If that is a slice of just the version and
+// the keys that were asked for, they are left out of it. Its checksum still covers them.
+void abridge_slice(const Operation& fetch, std::string& copies, size_t start);
+// The copy as it was before that. `room` may hold it.
+Bytes unabridged(const Operation& fetch, Bytes copy, std::string& room);
 
 // False unless `copy` passes its checksum and is of a kind that `fetch` allows. Which page and which
 // version it is, the caller has yet to check.

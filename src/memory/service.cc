@@ -31,7 +31,11 @@ Outcome done_if(bool succeeded) { return succeeded ? Outcome::done : Outcome::da
 
 Outcome fetch(CheckedPage& copy, const Operation& operation, CheckedPage::Guess guess, std::string& copies) {
   const std::optional<page::KeySpan> keys = read_keys(operation.body);
-  return done_if(keys ? copy.write_slice(*keys, copies, guess) : copy.write_whole(copies));
+  if (!keys) return done_if(copy.write_whole(copies));
+  const size_t start = copies.size();
+  if (!copy.write_slice(*keys, copies, guess)) return Outcome::damaged;
+  abridge_slice(operation, copies, start);
+  return Outcome::done;
 }
 
 }  // namespace

@@ -79,6 +79,28 @@ TEST_F(MemoryService, AGuestGetsWhateverCopyThereIsAndChangesNothing) {
   EXPECT_EQ(held_version(7), Lsn{100});
 }
 
+TEST_F(MemoryService, ASliceLeavesOutWhatWasAskedForAndStillVouchesForIt) {
+  ASSERT_EQ(park(7, 100), Outcome::done);
+  const KeysBody berry = write_keys({"berry", "berry"}, /*includes_upper=*/true);
+  const KeysBody more = write_keys({"b", "c"}, /*includes_upper=*/false);
+  const Operation asked{Action::fetch, PageId{7}, Lsn{100}, {berry.data(), berry.size()}};
+  const auto slice = std::make_unique<page::Page>();
+  ASSERT_EQ(perform(asked), Outcome::done);
+  EXPECT_EQ(reply_.copies.size(), 120);  // Of which the row has 105.
+  ASSERT_TRUE(read_copy(asked, reply_.copies, *slice));
+  EXPECT_OK(slice->expect(PageId{7}, Lsn{100}));
+  EXPECT_EQ(slice->find("berry"), std::string(100, 'b'));
+  const Operation for_an_older_version{Action::fetch, PageId{7}, Lsn{99}, asked.body};
+  for (const Operation& other :
+       {for_an_older_version, Operation{Action::fetch, PageId{8}, Lsn{100}, asked.body},
+        Operation{Action::fetch, PageId{7}, Lsn{100}, {more.data(), more.size()}}})
+    EXPECT_FALSE(read_copy(other, reply_.copies, *slice));
+
+  ASSERT_EQ(perform(for_an_older_version), Outcome::done);
+  ASSERT_TRUE(read_copy(for_an_older_version, reply_.copies, *slice));
+  EXPECT_EQ(slice->lsn(), Lsn{100});
+}
+
 TEST_F(MemoryService, TheFetchOfAScanDoesNotCountAsUse) {
   for (uint64_t id = 1; id <= 4; ++id) ASSERT_EQ(park(id, 100), Outcome::done);
   for (uint64_t id = 1; id <= 3; ++id) ASSERT_EQ(fetch(id, 100), Outcome::done);

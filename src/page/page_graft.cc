@@ -6,8 +6,7 @@ namespace {
 
 bool replace_entries(Page& leaf, const Page& slice) {
   const KeySpan keys = slice.fences();
-  if (!leaf.is_leaf() || leaf.is_slice() || leaf.id() != slice.id() ||
-      leaf.fences().intersection(keys) != keys) {
+  if (!leaf.is_leaf() || leaf.id() != slice.id() || leaf.fences().intersection(keys) != keys) {
     return false;
   }
   PageEditor editor(leaf);

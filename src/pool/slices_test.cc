@@ -1,5 +1,6 @@
 // Slices, and the redo that keeps remote copies current.
 #include "base/testing/status_matchers.h"
+#include "pool/misses/loader.h"
 #include "pool/testing/simulated_pool.h"
 
 namespace spillway::pool {
@@ -38,23 +39,45 @@ TEST(Slices, OneForReadingBackwardMustHoldTheEndOfTheRange) {
   });
 }
 
-TEST(Slices, ASecondMissFetchesTheWholePageOnlyIfSomebodyElseHadUsedIt) {
+bool is_resident_whole(SimulatedPool& rig) {
+  return static_cast<bool>(rig.pool().try_shared(cold_page, Need::whole()));
+}
+
+TEST(Slices, RepeatedMissesFetchTheWholePageOnlyIfSomebodyElseHadUsedIt) {
   const std::string key = CounterPages::key_of(3);
-  const auto returns_as_slice = [&](bool was_used, const Need& need) {
+  const auto returns_as_slice = [&](int misses, bool was_used, const Need& need) {
     bool is_slice = false;
     SimulatedPool::run({}, [&](SimulatedPool& rig) {
-      rig.pool().prefetch(cold_page, Need::key(key));
-      ASSERT_OK(io::sleep_for(20ms));
-      if (was_used) ASSERT_OK(rig.pages().check(cold_page, 3));
-      // A scan pushes it out, and leaves no trace that could hide its own.
-      for (uint64_t id = 100; id < 400; ++id) ASSERT_OK(rig.pages().check_whole(PageId{id}, Need::scan()));
+      for (int miss = 0; miss < misses; ++miss) {
+        rig.pool().prefetch(cold_page, Need::key(key));
+        ASSERT_OK(io::sleep_for(20ms));
+        if (was_used) ASSERT_OK(rig.pages().check(cold_page, 3));
+        // A scan pushes it out, and leaves no trace that could hide its own.
+        for (uint64_t id = 100; id < 400; ++id) ASSERT_OK(rig.pages().check_whole(PageId{id}, Need::scan()));
+      }
       is_slice = must(rig.pool().pin(cold_page, need, io::no_deadline)).shared()->is_slice();
     });
     return is_slice;
   };
-  EXPECT_FALSE(returns_as_slice(true, Need::key(key)));
-  EXPECT_TRUE(returns_as_slice(true, Need::key(key).again()));
-  EXPECT_TRUE(returns_as_slice(false, Need::key(key)));
+  constexpr int enough = Loader::misses_before_whole_page;
+  EXPECT_FALSE(returns_as_slice(enough, true, Need::key(key)));
+  EXPECT_TRUE(returns_as_slice(enough - 1, true, Need::key(key)));
+  EXPECT_TRUE(returns_as_slice(enough, true, Need::key(key).again()));
+  EXPECT_TRUE(returns_as_slice(enough, false, Need::key(key)));
+}
+
+TEST(Slices, MissesOnOtherRowsReplaceTheSliceUntilThePageHasShownItselfHot) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    size_t row = 0;
+    ASSERT_OK(rig.pages().check(cold_page, row));
+    while (++row < Loader::misses_before_whole_page) {
+      ASSERT_OK(rig.pages().check(cold_page, row));
+      EXPECT_TRUE(is_resident_slice(rig, row));
+      EXPECT_FALSE(is_resident_slice(rig, row - 1));
+    }
+    ASSERT_OK(rig.pages().check(cold_page, row));
+    EXPECT_TRUE(is_resident_whole(rig));
+  });
 }
 
 TEST(Slices, AnotherKeyWidensTheSliceAndKeepsItsChanges) {
@@ -66,8 +89,10 @@ TEST(Slices, AnotherKeyWidensTheSliceAndKeepsItsChanges) {
     ASSERT_TRUE(is_resident_slice(rig, 3));
 
     // The node's copy has the first change, but not the second.
-    ASSERT_OK(rig.pages().check(cold_page, 9));
-    EXPECT_FALSE(is_resident_slice(rig, 3));
+    ASSERT_OK(rig.pages().change(cold_page, 5));
+    ASSERT_OK(rig.pages().change(cold_page, 2));
+    for (size_t row = 1; row <= 6; ++row) EXPECT_EQ(is_resident_slice(rig, row), row >= 2 && row <= 5) << row;
+    for (size_t row = 2; row <= 5; ++row) EXPECT_OK(rig.pages().check(cold_page, row));
     EXPECT_OK(rig.pages().check_whole(cold_page));
     EXPECT_EQ(rig.statistics().storage_reads, 0);
   });
@@ -186,7 +211,7 @@ TEST(SmallFrames, AMissOnAnotherRowMuchLaterReplacesTheSliceUnlessThatIsPinned) 
       ASSERT_TRUE(is_resident_slice(rig, 3));
 
       ASSERT_OK(rig.pages().check(cold_page, 9));
-      EXPECT_EQ(is_resident_slice(rig, 9), !is_pinned);
+      EXPECT_TRUE(is_resident_slice(rig, 9));
       EXPECT_EQ(static_cast<bool>(rig.pool().try_shared(cold_page, Need::key(key))), is_pinned);
       EXPECT_OK(rig.pages().check_whole(cold_page));
     });

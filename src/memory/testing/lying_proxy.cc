@@ -55,9 +55,12 @@ Status LyingProxy::falsify(Bytes request, const io::Message& honest, Reply& repl
   payload.put(answers.get<Occupancy>());
   while (const std::optional<Operation> operation = read_operation(operations)) {
     auto answer = answers.get<Answer>();
-    const Bytes copy = copies.get_raw(answer.copy_size);
+    Bytes copy = copies.get_raw(answer.copy_size);
     std::string told(copy);
+    std::string image;
     if (operation->action == Action::fetch && answer.outcome == Outcome::done) {
+      // Repeated for another fetch, an abridged slice would fail its checksum, and try no other check.
+      told = copy = unabridged(*operation, copy, image);
       first_copies_.try_emplace(operation->page, copy);
       if (options_.lie == Lie::forgery) {
         told = forge(*operation, copy);

@@ -64,6 +64,8 @@ struct Frame {
   std::atomic<uint8_t> heat;
   std::atomic<Origin> origin;
   std::atomic<uint8_t> laps_unread;
+  // Guarded by the owner's latch: how often the page had been missed in quick succession before this miss.
+  uint8_t earlier_misses;
   uint16_t small_bytes;  // With the bookkeeping. Zero for a whole frame.
   // Guarded by the owner's latch: the version that its entry had when it came in, and how many pages had come
   // in before.

@@ -134,20 +134,21 @@ void Frames::let_pass(Frame& frame) {
   if (frame.standing.compare_exchange_strong(unread, Standing::passing) && !frame.is_small()) --unread_count_;
 }
 
-void Frames::admit(Frame& frame, Purpose purpose, bool is_second_miss) {
+void Frames::admit(Frame& frame, Purpose purpose, uint8_t earlier_misses) {
   CHECK(frame.standing.load(std::memory_order_relaxed) == Standing::taken);
   const PageId id = frame.page.id();
   const bool is_inner = frame.page.level() > 0;
   Standing standing = purpose == Purpose::demand ? Standing::on_probation : Standing::passing;
   if (frame.is_small()) {
     if (purpose == Purpose::scan) standing = Standing::unread;
-  } else if (is_inner || (is_second_miss && purpose == Purpose::demand)) {
+  } else if (is_inner || (earlier_misses > 0 && !frame.page.is_slice() && purpose == Purpose::demand)) {
     standing = Standing::protected_;
     ++protected_count_;
   } else if (purpose == Purpose::scan && unread_count_.load(std::memory_order_relaxed) < count_ / 8) {
     standing = Standing::unread;
     ++unread_count_;
   }
+  frame.earlier_misses = earlier_misses;
   frame.laps_unread.store(0, std::memory_order_relaxed);
   frame.arrival = purpose == Purpose::demand || frame.is_small() ? count_arrival()
                                                                  : arrivals_.load(std::memory_order_relaxed);
@@ -179,6 +180,7 @@ void Frames::relocate(Frame& from, Frame& to) {
   to.origin.store(from.origin.load(relaxed), relaxed);
   to.base_version = from.base_version;
   to.arrival = from.arrival;
+  to.earlier_misses = from.earlier_misses;
   const Standing standing = from.standing.exchange(Standing::free);
   to.standing.store(standing == Standing::unread ? Standing::passing : standing, std::memory_order_release);
 }
@@ -191,7 +193,7 @@ void Frames::vacate(Frame& frame) {
   if (was == Standing::unread && !frame.is_small()) --unread_count_;
   if (was == Standing::on_probation && frame.heat.load(std::memory_order_relaxed) > 0 &&
       (!frame.is_small() || is_recent(frame))) {
-    ghosts_[ghost_index(id)].store(ghost_mark(id), std::memory_order_relaxed);
+    ghosts_[ghost_index(id)].store(ghost_mark(id) + misses_until(frame), std::memory_order_relaxed);
   }
 }
 

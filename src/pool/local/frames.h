@@ -58,7 +58,7 @@ class Frames {
   void set_aside(Frame& frame);
 
   // Both under the latch of the frame's page.
-  void admit(Frame& frame, Purpose purpose, bool is_second_miss);
+  void admit(Frame& frame, Purpose purpose, uint8_t earlier_misses);
   void vacate(Frame& frame);
   // A slice has been copied to a larger frame, which is taken.
   void relocate(Frame& from, Frame& to);
@@ -86,12 +86,17 @@ class Frames {
     }
   }
 
-  // Whether the page was used on probation a short while ago. May err either way.
-  bool left_lately(PageId id) const {
-    return ghosts_[ghost_index(id)].load(std::memory_order_relaxed) == ghost_mark(id);
+  // How often the page had been missed in quick succession, if it was used on probation a short while ago.
+  // Otherwise zero. May err either way.
+  uint8_t misses_before_departure(PageId id) const {
+    const uint32_t misses = ghosts_[ghost_index(id)].load(std::memory_order_relaxed) ^ ghost_mark(id);
+    return misses <= most_misses ? static_cast<uint8_t>(misses) : 0;
+  }
+  static uint8_t misses_until(const Frame& frame) {
+    return std::min<uint8_t>(frame.earlier_misses + 1, most_misses);
   }
   void forget_departure(PageId id) {
-    if (left_lately(id)) ghosts_[ghost_index(id)].store(0, std::memory_order_relaxed);
+    if (misses_before_departure(id) > 0) ghosts_[ghost_index(id)].store(0, std::memory_order_relaxed);
   }
 
   // How many frames the protected pages must leave to the others: from a quarter to three quarters.
@@ -101,6 +106,8 @@ class Frames {
   size_t protected_count() const { return protected_count_; }
 
  private:
+  static constexpr uint8_t most_misses = 7;  // It fills the low bits of a ghost.
+
   // Each worker moves the hand a stretch at a time, and then works through the stretch alone.
   struct alignas(cache_line_bytes) Stretch {
     std::atomic<size_t> next = 0;
@@ -116,13 +123,13 @@ class Frames {
   void let_pass(Frame& frame);
   bool deserves_to_stay(Frame& frame, Standing standing, bool is_short_of_room);
   size_t ghost_index(PageId id) const { return (raw(id) * 0x9e3779b97f4a7c15 >> 32) * ghosts_.size() >> 32; }
-  static uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) + 1; }
+  static uint32_t ghost_mark(PageId id) { return static_cast<uint32_t>(raw(id)) * (most_misses + 1); }
 
   const size_t count_;
   const size_t stretch_length_;
   std::atomic<size_t> protected_share_ = 0;
   LazyMemory memory_;
-  // Pages that left probation lately, by the low bits of their ids. Newer ones overwrite older.
+  // Pages that left probation lately, by the low bits of their ids, with their misses. Newer ones overwrite older.
   std::vector<std::atomic<uint32_t>> ghosts_;
 
   alignas(cache_line_bytes) std::atomic<size_t> hand_ = 0;

@@ -183,7 +183,7 @@ void Loader::admit_empty(PageId id, Entry& entry, Frame& frame) {
   frame.origin.store(Origin::counted, std::memory_order_relaxed);
   frame.page.make_blank(id);
   if (entry.residence.is_freed()) make_free(id, frame.base_version, frame.page);
-  frames_.admit(frame, Purpose::demand, /*is_second_miss=*/false);
+  frames_.admit(frame, Purpose::demand, /*earlier_misses=*/0);
   entry.residence.set_resident(frame.page);
 }
 
@@ -264,7 +264,27 @@ void Loader::learn_and_read_ahead(PageId id, io::Instant queued_at) {
 void Loader::give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_pins) {
   if (!entry.residence.is_resident() || !need.keys) return;
   const Frame& frame = Frame::of(*entry.residence.page());
-  if (frame.is_small() && !frames_.is_recent(frame)) evictor_.try_evict_slice(entry, own_pins);
+  const bool is_done_with = frame.heat.load(std::memory_order_relaxed) > 0 &&
+                            Frames::misses_until(frame) < misses_before_whole_page;
+  if (frame.is_small() && (is_done_with || !frames_.is_recent(frame)))
+    evictor_.try_evict_slice(entry, own_pins);
+}
+
+// L3. None for the whole page.
+memory::KeysBody Loader::keys_to_fetch(const Entry& entry, const PageFetch& fetch, RootId sighted_in) const {
+  const Need& need = fetch.need;
+  if (!need.keys || earlier_misses(fetch.id, entry, frames_) >= misses_before_whole_page ||
+      !screen_.may_come_as_slice(fetch.id, sighted_in)) {
+    return {};
+  }
+  memory::KeysBody keys = memory::write_keys(*need.keys, need.includes_upper);
+  if (entry.residence.is_absent()) return keys;
+  if (!entry.residence.page()->is_slice()) return {};
+  const page::KeySpan held = entry.residence.page()->fences();
+  const page::KeySpan wanted = memory::read_keys({keys.data(), keys.size()}).value();
+  const bool held_ends_later = held.upper.empty() || !wanted.is_below_upper(held.upper);
+  return memory::write_keys({std::min(held.lower, wanted.lower), held_ends_later ? held.upper : wanted.upper},
+                            /*includes_upper=*/false);
 }
 
 // Loads with random keys meet in many leaves, which is no sign that those are hot. Each reads its slice once,
@@ -295,11 +315,7 @@ void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {
   if (directory_.withheld().contains(id, max_lsn)) return ask_storage(id, entry);
   const Lsn version = last_version_before(evictor_.forwarded(), acceptable_versions(entry).oldest);
   const RootId sighted_in = Screen::tree_proven_by(sighting, version);
-  memory::KeysBody keys;
-  if (need.keys && entry.residence.is_absent() && !frames_.left_lately(id) &&
-      screen_.may_come_as_slice(id, sighted_in)) {
-    keys = memory::write_keys(*need.keys, need.includes_upper);
-  }
+  const memory::KeysBody keys = keys_to_fetch(entry, fetch, sighted_in);
   const Holder holder = remote_.resolve(id, entry.holder);
   const bool can_wait = purpose == Purpose::scan && keys.empty();
   const FetchTag tag = can_wait ? FetchTag() : tag_for_this_worker(sighted_in, arrivals);

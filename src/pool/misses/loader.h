@@ -4,8 +4,9 @@
 //   L2. A fetch is a mark in the page's entry and nothing more. Whichever copy arrives first, from
 //       whichever request, is checked against the entry under its latch (R2). So an answer that is
 //       late, repeated or meant for an earlier fetch needs no special care.
-//   L3. A first miss on a few keys fetches a slice. A second one soon after fetches the whole page. A
-//       later one fetches a slice again, in place of the old one.
+//   L3. A first miss on a few keys fetches a slice. So does the next, in place of the old slice, or of all
+//       keys from that one's to its own if it is still in use. Only the fourth in quick succession fetches the
+//       whole page, which costs as many bytes as 50 slices (journal/fewer-bytes.md).
 //   L4. Every fetch ends, with a page or with the error of its own read from storage.
 //   L5. Nobody keeps the page that they want pinned while they wait for a frame. It may be a resident slice,
 //       and a crowd that each want more of one would otherwise hold all frames, and wait for ever.
@@ -40,6 +41,8 @@ Purpose purpose_of(const Need& need);
 
 class Loader {
  public:
+  static constexpr uint8_t misses_before_whole_page = 3;  // L3.
+
   struct Parts {
     Directory& directory;
     Frames& frames;
@@ -92,6 +95,7 @@ class Loader {
   void admit_empty(PageId id, Entry& entry, Frame& frame);
   bool make_way_for_long_work(Entry& entry, const PageFetch& fetch);
   void give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_pins);
+  memory::KeysBody keys_to_fetch(const Entry& entry, const PageFetch& fetch, RootId sighted_in) const;
   void begin_fetch(Entry& entry, const PageFetch& fetch);
   Lsn last_version_before(Lsn position, Lsn needed) const;
   void hasten_fetch(Entry& entry, const PageFetch& fetch);

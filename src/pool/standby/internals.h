@@ -19,7 +19,7 @@ struct Internals {
 inline void admit_whole(Entry& entry, Frame& frame, Frames& frames, bool is_hot) {
   frame.base_version = frame.page.lsn();
   frame.origin.store(Origin::counted, std::memory_order_relaxed);
-  frames.admit(frame, Purpose::demand, /*is_second_miss=*/is_hot);
+  frames.admit(frame, Purpose::demand, /*earlier_misses=*/is_hot ? 1 : 0);
   entry.residence.set_resident(frame.page);
 }
 
