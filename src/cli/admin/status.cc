@@ -152,9 +152,10 @@ std::string format_table(const Survey& survey, bool in_colour) {
   }
   if (survey.primary() == nullptr) return table;
   const cluster::Outlook outlook(survey);
-  return table + format_counters(survey.primary()->status) +
-         fmt::format("Hot set  {}\nGrowth   {}\n", outlook.describe_hot_set(), outlook.describe_growth()) +
-         format_versions(survey);
+  table += format_counters(survey.primary()->status) +
+           fmt::format("Hot set  {}\nGrowth   {}\n", outlook.describe_hot_set(), outlook.describe_growth());
+  for (const std::string& slot : outlook.describe_slots()) table += fmt::format("Slot     {}\n", slot);
+  return table + format_versions(survey);
 }
 
 Status print_status(Target& target) {

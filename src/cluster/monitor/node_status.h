@@ -12,6 +12,7 @@
 #include "cluster/registry/node_record.h"
 #include "spillway/database.h"
 #include "sql/activity/findings.h"
+#include "sql/feed/slot_outlook.h"
 
 namespace spillway {
 
@@ -28,6 +29,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Blocker, pid, application_name, 
                                                 blocking_s, waiters, lock, lock_kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LockFindings, blockers, waiters, longest_wait_s,
                                                 oldest_transaction_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SlotOutlook, name, is_lost, is_active, backlog_bytes,
+                                                seconds_left)
 
 }  // namespace spillway::sql
 
@@ -134,6 +137,7 @@ struct NodeStatus {
   sql::LockFindings locks;
   std::string backlog;  // As BacklogMeter describes it.
   Capacity capacity;
+  std::vector<sql::SlotOutlook> slots;
   uint64_t outlined_pages = 0;
   uint64_t verified_pages = 0;
   std::vector<LogLink> log_links;
@@ -146,6 +150,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 counters, commit_p99_ms, outlined_pages, verified_pages,
                                                 memory_links, log_links, store_links, removed_nodes,
                                                 roster_size, orders, locks, forgotten_nodes, free_disk_bytes,
-                                                capacity, is_warm, backlog, is_abridged, clients)
+                                                capacity, is_warm, backlog, is_abridged, clients, slots)
 
 }  // namespace spillway::cluster

@@ -54,7 +54,8 @@ std::optional<uint64_t> room_for_data(const std::vector<Finding>& nodes,
   return least_bytes;
 }
 
-Outlook::Outlook(const Survey& survey) : capacity(survey.primary()->status.capacity) {
+Outlook::Outlook(const Survey& survey)
+    : capacity(survey.primary()->status.capacity), slots(survey.primary()->status.slots) {
   const auto growth = static_cast<double>(capacity.growth_bytes_a_day);
   const auto data_bytes = static_cast<double>(survey.primary()->status.counters.data_bytes);
   if (growth <= 0 || data_bytes == 0) return;
@@ -99,12 +100,30 @@ std::string Outlook::describe_growth() const {
   return text;
 }
 
+std::vector<std::string> Outlook::describe_slots() const {
+  std::vector<std::string> sentences;
+  for (const sql::SlotOutlook& slot : slots) {
+    std::string& text = sentences.emplace_back(slot.name.empty() ? "one" : slot.name);
+    if (slot.is_lost) {
+      text += " is lost";
+      continue;
+    }
+    text += fmt::format(" has {} consumer and {} unconfirmed", slot.is_active ? "a" : "no",
+                        format_size(slot.backlog_bytes));
+    if (slot.seconds_left >= 0)
+      text += fmt::format("; it is lost in {} if no more is confirmed", format_seconds(slot.seconds_left));
+  }
+  return sentences;
+}
+
 Json Outlook::to_json() const {
   Json json = capacity;
   json["memory_full_in_s"] = memory_full_in_s ? Json(*memory_full_in_s) : Json();
   json["disk_full_in_s"] = disk_full_in_s ? Json(*disk_full_in_s) : Json();
   json["hot_set"] = describe_hot_set();
   json["growth"] = describe_growth();
+  json["slots"] = slots;
+  json["slot_sentences"] = describe_slots();
   return json;
 }
 

@@ -1,4 +1,4 @@
-// When remote memory and the disks will be full, if the data goes on growing as it has
+// When remote memory and the disks will be full, and replication slots lost, if the data goes on growing as it has
 // (journal/capacity-outlook.md).
 #pragma once
 
@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "cluster/json.h"
 #include "cluster/monitor/survey.h"
@@ -38,9 +39,11 @@ struct Outlook {
   // Sentences without their full stops.
   std::string describe_hot_set() const;
   std::string describe_growth() const;
+  std::vector<std::string> describe_slots() const;
   Json to_json() const;
 
   Capacity capacity;
+  std::vector<sql::SlotOutlook> slots;
   // Nothing unless the data grows. Zero if it is too large already.
   std::optional<uint64_t> memory_full_in_s;
   std::optional<uint64_t> disk_full_in_s;

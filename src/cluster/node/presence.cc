@@ -32,9 +32,11 @@ HttpResponse json_response(const Json& json) {
 // one may show a value.
 NodeStatus for_strangers(NodeStatus status) {
   const size_t first_name = status.trouble.find('"');
-  status.is_abridged = first_name != std::string::npos || !status.locks.blockers.empty();
+  status.is_abridged =
+      first_name != std::string::npos || !status.locks.blockers.empty() || !status.slots.empty();
   if (first_name != std::string::npos) status.trouble.erase(first_name).append("... (see `spillway status`)");
   sql::hide_names(status.locks);
+  for (sql::SlotOutlook& slot : status.slots) slot.name.clear();
   return status;
 }
 

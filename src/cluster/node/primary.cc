@@ -153,6 +153,7 @@ NodeStatus Primary::status() const {
   status.capacity = {readings.level("hot_set_bytes"), readings.level("remote_memory_bytes"),
                      readings.level("reads_saved_by_a_memory_node_percent"), growth_.bytes_a_day(),
                      growth_.span_s()};
+  status.slots = engine_->slot_outlooks();
   status.outlined_pages = readings.level("outlined_pages_total");
   status.verified_pages = readings.level("verified_pages_total");
   const log::Membership keepers = database_->storage_membership();
@@ -181,6 +182,13 @@ void Primary::report(MetricsVisitor& visitor) const {
   engine_->monitor().report(visitor);
   visitor.gauge("commit_backlog_seconds", "How far waiting commits are behind their usual rate",
                 backlog_.backlog_s());
+  std::optional<int64_t> least_s;
+  for (const sql::SlotOutlook& slot : engine_->slot_outlooks()) {
+    if (slot.seconds_left >= 0) least_s = std::min(least_s.value_or(slot.seconds_left), slot.seconds_left);
+  }
+  visitor.gauge("slot_seconds_left",
+                "How long the first replication slot would last without its consumer, or -1",
+                static_cast<double>(least_s.value_or(-1)));
 }
 
 std::string Primary::trouble(Readings& readings) const {

@@ -1,11 +1,27 @@
 #include "sql/catalog/publication.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace spillway::sql {
 
 bool Publication::lists(ObjectId table) const {
   return (has_all_tables && !is_temporary(table)) || std::ranges::count(tables, table) > 0;
+}
+
+bool Publication::remove(ObjectId table) {
+  std::erase_if(column_lists, [table](const ColumnList& list) { return list.table == table; });
+  return std::erase(tables, table) > 0;
+}
+
+std::span<const int16_t> Publication::columns_of(ObjectId table) const {
+  const auto list = std::ranges::find(column_lists, table, &ColumnList::table);
+  return list == column_lists.end() ? std::span<const int16_t>() : list->numbers;
+}
+
+bool Publication::has_column(const Table& table, size_t position) const {
+  const std::span<const int16_t> listed = columns_of(table.id);
+  return listed.empty() || std::ranges::binary_search(listed, table.number_of_column(position));
 }
 
 bool Publication::shows(const Table& table) const {
@@ -34,12 +50,14 @@ std::vector<const Publication*> publications_of(const Schema& schema, ObjectId d
 std::vector<const Table*> tables_published_differently(const Schema& schema, const Publication* one,
                                                        const Publication* other) {
   const auto treatment = [](const Publication* publication,
-                            const Table& table) -> std::pair<std::string_view, bool> {
+                            const Table& table) -> std::tuple<std::string_view, bool, std::vector<int16_t>> {
     if (publication == nullptr) return {};
+    const bool is_as_whole = publication->shows_as_whole(table);
+    const auto columns = publication->columns_of(is_as_whole ? table.partition_of.table : table.id);  // PU2.
     if (table.is_partitioned() && publication->lists(table.id))
-      return {publication->actions, publication->via_root};
-    if (!publication->shows(table) && !publication->shows_as_whole(table)) return {};
-    return {publication->actions, publication->shows_as_whole(table)};
+      return {publication->actions, publication->via_root, {columns.begin(), columns.end()}};
+    if (!publication->shows(table) && !is_as_whole) return {};
+    return {publication->actions, is_as_whole, {columns.begin(), columns.end()}};
   };
   std::vector<const Table*> tables;
   for (const Object* object : schema.objects_in((one != nullptr ? one : other)->parent)) {

@@ -192,6 +192,12 @@ void later_fields(auto& io, MaybeConst<StoredFunction> auto& function) {
   io(aggregate.step, aggregate.finish, aggregate.state, aggregate.has_initial, aggregate.initial);
 }
 
+void fields(auto& io, MaybeConst<ColumnList> auto& list) { io(list.table, list.numbers); }
+
+void later_fields(auto& io, MaybeConst<Publication> auto& publication) {
+  io.unless_empty(publication.column_lists);
+}
+
 struct Writer {
   void operator()(const auto&... values) { (put(values), ...); }
   void unless_empty(const auto& list) {
@@ -416,6 +422,7 @@ std::string encode_object(const Object& object) {
     }
   }
   if (const auto* function = object.as<StoredFunction>()) later_fields(write, *function);
+  if (const auto* publication = object.as<Publication>()) later_fields(write, *publication);
   return record;
 }
 

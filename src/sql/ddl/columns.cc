@@ -23,8 +23,10 @@ std::optional<TypeId> serial_type(const ast::TypeName& type) {
 
 }  // namespace
 
+bool is_system_column(std::string_view name) { return std::ranges::count(system_columns, name) > 0; }
+
 void check_column_name(std::string_view name) {
-  if (std::ranges::count(system_columns, name) == 0) return;
+  if (!is_system_column(name)) return;
   fail(sqlstate::duplicate_column, R"(column name "{}" conflicts with a system column name)", name);
 }
 

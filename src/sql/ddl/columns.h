@@ -8,6 +8,7 @@
 namespace spillway::sql {
 
 void check_column_name(std::string_view name);
+bool is_system_column(std::string_view name);
 // Fails unless a table can store it.
 Type as_column_type(Type type);
 bool is_serial(const ast::ColumnDef& definition);

@@ -9,6 +9,7 @@
 #include "sql/catalog/engine_errors.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/partitions.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/table_draft.h"
 #include "sql/planner/view_columns.h"
 
@@ -73,11 +74,6 @@ Table without_parts(Table table, const std::set<ObjectAddress>& parts) {
   return table;
 }
 
-SqlError refusal_to_drop(std::string_view what) {
-  return {sqlstate::dependent_objects_still_exist,
-          fmt::format("cannot drop {} because other objects depend on it", what)};
-}
-
 class Dropper {
  public:
   Dropper(SessionState& session, std::span<const ObjectAddress> targets, bool cascade,
@@ -97,6 +93,7 @@ class Dropper {
       const ObjectAddress target = unvisited_.back();
       unvisited_.pop_back();
       session_.catalog.refresh();
+      if (target.column != 0) unpublish_with_column(session_, target, cascade_, what);
       const std::shared_ptr<const Schema> seen = session_.catalog.schema();
       const std::shared_ptr<const Object> whole = target.column == 0 ? seen->object(target.id) : nullptr;
       for (const ObjectId id : whole ? whole->ids() : std::vector{target.id}) {
@@ -202,7 +199,7 @@ class Dropper {
                                : refusal_to_drop(what);
     report.detail = fmt::format("{}", fmt::join(lines, "\n"));
     if (cascade_) return session_.client.notice(NoticeLevel::notice, report);
-    report.hint = "Use DROP ... CASCADE to drop the dependent objects too.";
+    report.hint = hint_to_cascade;
     throw report;
   }
 
@@ -265,12 +262,19 @@ class Dropper {
 
 }  // namespace
 
+SqlError refusal_to_drop(std::string_view what) {
+  return {sqlstate::dependent_objects_still_exist,
+          fmt::format("cannot drop {} because other objects depend on it", what)};
+}
+
 void drop_with_dependents(SessionState& session, std::span<const ObjectAddress> targets, bool cascade,
                           std::string_view what, std::shared_ptr<const Schema> with_column) {
   Dropper(session, targets, cascade, std::move(with_column)).run(what);
 }
 
-void require_no_view_on(const Schema& schema, ObjectAddress column) {
+void require_changeable_type(const Schema& schema, ObjectAddress column) {
+  if (const auto* space = schema.find<Namespace>(schema.table(column.id)->parent))
+    require_no_publication_of(schema, space->parent, column);
   for (const Object* dependent : schema.dependents_of(column.id)) {
     reject(dependent->id == column.id && !dependencies_on(column, *dependent).empty(),
            "changing the type of a column that a trigger's definition names");

@@ -15,7 +15,10 @@ namespace spillway::sql {
 void drop_with_dependents(SessionState& session, std::span<const ObjectAddress> targets, bool cascade,
                           std::string_view what, std::shared_ptr<const Schema> with_column = nullptr);
 
-// Fails with 0A000 if a view reads the column.
-void require_no_view_on(const Schema& schema, ObjectAddress column);
+// Fails with 0A000 if a view, a trigger or a publication names the column.
+void require_changeable_type(const Schema& schema, ObjectAddress column);
+
+inline constexpr std::string_view hint_to_cascade = "Use DROP ... CASCADE to drop the dependent objects too.";
+SqlError refusal_to_drop(std::string_view what);
 
 }  // namespace spillway::sql

@@ -2,13 +2,18 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/publication.h"
+#include "sql/catalog/search_path.h"
+#include "sql/ddl/columns.h"
+#include "sql/ddl/dependents.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/owners.h"
 #include "sql/executor/session_state.h"
+#include "sql/planner/table_rules.h"
 #include "sql/settings/parameters.h"
 #include "sql/types/codecs/codec.h"
 #include "sql/users/accounts.h"
@@ -62,17 +67,58 @@ void exclude_writers(const Publication& old, const Publication& changed, Session
   for (const Table* table : tables) session.catalog.lock(table->id, LockMode::sole_writer);
 }
 
+ColumnList column_list_of(const Table& table, ast::Identifiers names) {
+  std::set<int16_t> numbers;
+  for (const std::string_view name : names) {
+    if (is_system_column(name))
+      fail(sqlstate::invalid_column_reference, R"(cannot use system column "{}" in publication column list)",
+           name);
+    const size_t position = target_column(table, name);
+    if (table.columns[position].is_generated)
+      fail(sqlstate::invalid_column_reference,
+           R"(cannot use generated column "{}" in publication column list)", name);
+    if (!numbers.insert(table.number_of_column(position)).second)
+      fail(sqlstate::duplicate_object, R"(duplicate column "{}" in publication column list)", name);
+  }
+  return {table.id, {numbers.begin(), numbers.end()}};
+}
+
+// By PU2 such a list would hold no column back.
+void require_no_idle_list(const Publication& publication, const Publication* old, const Schema& schema) {
+  for (const ColumnList& list : publication.column_lists) {
+    const auto* table = schema.find<Table>(list.table);
+    if (publication.via_root || table == nullptr || !table->is_partitioned()) continue;
+    SqlError error(
+        sqlstate::invalid_parameter_value,
+        old != nullptr && old->via_root
+            ? fmt::format(
+                  R"(cannot set parameter "publish_via_partition_root" to false for publication "{}")",
+                  publication.name)
+            : fmt::format(R"(cannot use column list for relation "{}.{}" in publication "{}")",
+                          name_of_namespace(schema, table->parent), table->name, publication.name));
+    error.detail =
+        "Column lists cannot be specified for partitioned tables when publish_via_partition_root is false.";
+    throw error;
+  }
+}
+
 void change_published_tables(Publication& publication, const ast::PublicationStmt& statement,
                              SessionState& session) {
   if (statement.tables.empty()) return;
   if (publication.has_all_tables)
     fail(sqlstate::object_not_in_prerequisite_state, R"(publication "{}" is defined as FOR ALL TABLES)",
          publication.name);
-  if (statement.action == PublicationAction::set) publication.tables.clear();
-  for (const ast::ObjectName& name : statement.tables) {
+  if (statement.action == PublicationAction::set) {
+    publication.tables.clear();
+    publication.column_lists.clear();
+  }
+  for (const auto& [name, columns] : statement.tables) {
     const std::shared_ptr<const Table> table = lock_table(session, name, LockMode::shared);
-    const bool was_listed = std::erase(publication.tables, table->id) > 0;
+    const bool has_list = !columns.empty() || !publication.columns_of(table->id).empty();
+    const bool was_listed = publication.remove(table->id);
     if (statement.action == PublicationAction::drop_tables) {
+      if (!columns.empty())
+        fail(sqlstate::syntax_error, "column list must not be specified in ALTER PUBLICATION ... DROP");
       if (!was_listed)
         fail(sqlstate::undefined_object, R"(relation "{}" is not part of the publication)", table->name);
       continue;
@@ -83,7 +129,11 @@ void change_published_tables(Publication& publication, const ast::PublicationStm
     if (was_listed && statement.action == PublicationAction::add_tables)
       fail(sqlstate::duplicate_object, R"(relation "{}" is already member of publication "{}")", table->name,
            publication.name);
+    if (was_listed && has_list)
+      fail(sqlstate::duplicate_object, R"(conflicting or redundant column lists for table "{}")",
+           table->name);
     publication.tables.push_back(table->id);
+    if (!columns.empty()) publication.column_lists.push_back(column_list_of(*table, columns));
   }
 }
 
@@ -120,7 +170,44 @@ std::shared_ptr<const Publication> lock_publication(std::string_view name, bool 
   return nullptr;
 }
 
+bool lists_column(const Publication& publication, ObjectAddress column) {
+  return std::ranges::binary_search(publication.columns_of(column.id), column.column);
+}
+
 }  // namespace
+
+void unpublish_with_column(SessionState& session, ObjectAddress column, bool cascade, std::string_view what) {
+  const std::shared_ptr<const Schema> schema = session.catalog.schema();
+  for (const Publication* seen : publications_of(*schema, session.database())) {
+    if (!lists_column(*seen, column)) continue;
+    const std::string dependent =
+        fmt::format("publication of table {} in publication {}", schema->table(column.id)->name, seen->name);
+    if (!cascade) {
+      SqlError error = refusal_to_drop(what);
+      error.detail = fmt::format("{} depends on {}", dependent, what);
+      error.hint = hint_to_cascade;
+      throw error;
+    }
+    // While we wait, it may be dropped or changed.
+    const auto old =
+        std::static_pointer_cast<const Publication>(session.catalog.lock(seen->id, LockMode::exclusive));
+    if (!old || !lists_column(*old, column)) continue;
+    session.notice(NoticeLevel::notice, sqlstate::successful_completion, "drop cascades to " + dependent);
+    Publication publication = *old;
+    publication.remove(column.id);
+    exclude_writers(*old, publication, session);
+    session.catalog.store(std::move(publication));
+  }
+}
+
+void require_no_publication_of(const Schema& schema, ObjectId database, ObjectAddress column) {
+  for (const Publication* publication : publications_of(schema, database)) {
+    if (!lists_column(*publication, column)) continue;
+    SqlError error(sqlstate::feature_not_supported, "cannot alter type of a column used by a publication");
+    error.detail = fmt::format("publication {} lists the column", publication->name);
+    throw error;
+  }
+}
 
 void change_publication(const ast::PublicationStmt& statement, Execution& execution) {
   SessionState& session = execution.session();
@@ -138,6 +225,7 @@ void change_publication(const ast::PublicationStmt& statement, Execution& execut
       Publication publication = is_new ? new_publication(statement, database, session) : *old;
       set_publication_options(publication, statement.options, execution);
       change_published_tables(publication, statement, session);
+      require_no_idle_list(publication, old.get(), *session.catalog.schema());
       if (old) exclude_writers(*old, publication, session);
       if (is_new) session.block.captured_changes(session).note_new(publication);
       session.catalog.store(std::move(publication));

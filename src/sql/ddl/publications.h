@@ -9,4 +9,10 @@ namespace spillway::sql {
 void change_publication(const ast::PublicationStmt& statement, Execution& execution);
 void set_replica_identity(const ast::ReplicaIdentityStmt& statement, Execution& execution);
 
+// For a column that is being dropped, under its table's exclusive lock. With `cascade` the table leaves each
+// publication that lists the column. Otherwise any such one is an error, in which `what` names the column.
+void unpublish_with_column(SessionState& session, ObjectAddress column, bool cascade, std::string_view what);
+// For a column whose type is being changed.
+void require_no_publication_of(const Schema& schema, ObjectId database, ObjectAddress column);
+
 }  // namespace spillway::sql

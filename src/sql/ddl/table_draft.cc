@@ -156,7 +156,7 @@ void TableDraft::settle_dependents(const std::shared_ptr<const Schema>& before) 
   for (const Dropped& each : dropped_)
     drop_with_dependents(execution_.session(), {&each.address, 1}, each.cascade, each.what, before);
   // A view may have been made while the rows were being converted.
-  for (const ObjectAddress column : retyped_columns_) require_no_view_on(*catalog.schema(), column);
+  for (const ObjectAddress column : retyped_columns_) require_changeable_type(*catalog.schema(), column);
 }
 
 void TableDraft::add_constraints() {

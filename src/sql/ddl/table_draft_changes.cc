@@ -223,7 +223,7 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   }
   retyped_columns_.push_back({table_.id, table_.number_of_column(position)});
   if (dropped_.empty())
-    require_no_view_on(execution_.schema(), retyped_columns_.back());  // Before a long rewrite.
+    require_changeable_type(execution_.schema(), retyped_columns_.back());  // Before a long rewrite.
 }
 
 void TableDraft::set_default(const ast::SetColumnDefault& change) {

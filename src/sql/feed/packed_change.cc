@@ -87,6 +87,13 @@ void append_unpacked_column(Decoder& in, std::optional<Type> binary, Appender& o
   }
 }
 
+void skip_packed_column(Decoder& in) {
+  const auto form = in.get<PackedForm>();
+  if (form == PackedForm::null || form == PackedForm::unchanged) return;
+  const uint64_t number = get_varint(in);
+  if (form == PackedForm::text) in.get_raw(number);
+}
+
 }  // namespace
 
 void append_packed_column(Type type, Value value, Appender& out) {
@@ -117,9 +124,15 @@ bool append_unpacked_change(Bytes change, ObjectId relation, Appender& out, cons
     const size_t count_at = out.put(letter).size();
     uint16_t count = 0;
     out.put(count);
-    for (; !in.at_end() && !is_letter_of_a_row(in.rest().front()); ++count) {
+    const Bytes choice = options.choice_of_columns;
+    for (size_t stored = 0; !in.at_end() && !is_letter_of_a_row(in.rest().front()); ++stored) {
+      if (!choice.empty() && (stored >= choice.size() || choice[stored] != UnpackOptions::sent)) {
+        skip_packed_column(in);
+        continue;
+      }
       const auto binary = count < options.binary_types.size() ? options.binary_types[count] : std::nullopt;
       append_unpacked_column(in, binary, out, options.long_values);
+      ++count;
     }
     out.replace(count_at, big_endian(count));
   }

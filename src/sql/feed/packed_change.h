@@ -35,9 +35,13 @@ struct LongValue {
 };
 
 struct UnpackOptions {
+  static constexpr char sent = 'y';
+  static constexpr char left_out = 'n';
+
   // The types of the columns that are sent in binary.
   std::span<const std::optional<Type>> binary_types;
   std::vector<LongValue>* long_values = nullptr;
+  Bytes choice_of_columns = {};  // One of those letters for each stored column. Without any, all are sent.
 };
 
 void append_packed_column(Type type, Value value, Appender& out);

@@ -21,6 +21,9 @@ namespace {
 // That happens only in rows of more than this, so consumers of shorter rows count on all values.
 constexpr size_t least_omitted_bytes = 2032;
 constexpr Bytes mark_of_unlogged_table = "u";
+// The flags of a stored listing.
+constexpr uint8_t as_whole_flag = 1;
+constexpr uint8_t choice_follows_flag = 2;
 
 // A part of a key would not tell a consumer which row is meant.
 bool is_known_by_whole_row(const Table& table) {
@@ -30,15 +33,32 @@ bool is_known_by_whole_row(const Table& table) {
              key->columns, [&](const IndexColumn& part) { return table.columns[part.column].is_generated; });
 }
 
+using ColumnChoice = std::vector<bool>;  // For each position.
+
 // A subscriber computes the generated ones itself.
-std::vector<PublishedColumn> published_columns(const Table& table, bool by_whole_row) {
+ColumnChoice columns_in(const Publication& publication, const Table& table) {
+  ColumnChoice chosen(table.columns.size());
+  for (size_t position = 0; position < chosen.size(); ++position)
+    chosen[position] = !table.columns[position].is_generated && publication.has_column(table, position);
+  return chosen;
+}
+
+// As in PostgreSQL, no list does for a whole row, since the table may get further columns.
+bool lists_identity(const ColumnChoice& listed, const Table& table, bool by_whole_row) {
+  return !by_whole_row &&
+         std::ranges::all_of(table.primary_key()->columns,
+                             [&](const IndexColumn& part) -> bool { return listed[part.column]; });
+}
+
+std::vector<PublishedColumn> published_columns(const Table& table, const ColumnChoice& chosen,
+                                               bool by_whole_row) {
   std::vector<PublishedColumn> columns;
   const Index* const key = table.primary_key();
   for (size_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     const bool is_in_key =
         key != nullptr && std::ranges::count(key->columns, position, &IndexColumn::column) > 0;
-    if (!column.is_generated)
+    if (chosen[position])
       columns.push_back({column.type, static_cast<uint16_t>(position), is_in_key || by_whole_row});
   }
   return columns;
@@ -51,12 +71,13 @@ std::string begin_naming_message(char kind, uint32_t oid, std::string_view name_
   return message.append(name_space).append(1, '\0').append(name).append(1, '\0');
 }
 
-TableDescription::Relation describe_relation(const Schema& schema, const Table& table, bool by_whole_row) {
+TableDescription::Relation describe_relation(const Schema& schema, const Table& table,
+                                             const ColumnChoice& chosen, bool by_whole_row) {
   TableDescription::Relation relation{table.id};
   std::string message = begin_naming_message('R', static_cast<uint32_t>(table.id),
                                              name_of_namespace(schema, table.parent), table.name);
   message += by_whole_row ? 'f' : 'd';
-  const std::vector<PublishedColumn> columns = published_columns(table, by_whole_row);
+  const std::vector<PublishedColumn> columns = published_columns(table, chosen, by_whole_row);
   append_big_endian<uint16_t>(message, columns.size());
   for (const PublishedColumn& published : columns) {
     const Column& column = table.columns[published.position];
@@ -71,6 +92,24 @@ TableDescription::Relation describe_relation(const Schema& schema, const Table& 
   }
   relation.messages.push_back(std::move(message));
   return relation;
+}
+
+void write_messages(Encoder out, const std::vector<std::string>& messages) {
+  out.put(static_cast<uint16_t>(messages.size()));
+  for (const std::string& message : messages) out.put_sized(message);
+}
+
+std::vector<std::string> read_messages(Decoder& in) {
+  std::vector<std::string> messages;
+  for (auto count = in.get<uint16_t>(); count > 0 && in.ok(); --count) messages.emplace_back(in.get_sized());
+  return messages;
+}
+
+[[noreturn]] void fail_without_identity(char action, std::string_view table) {
+  SqlError error(sqlstate::invalid_column_reference,
+                 fmt::format(R"(cannot {} table "{}")", action == 'U' ? "update" : "delete from", table));
+  error.detail = "Column list used by the publication does not cover the replica identity.";
+  throw error;
 }
 
 }  // namespace
@@ -107,12 +146,12 @@ std::string TableDescription::actions_missed_by(const Publication& publication) 
 std::string TableDescription::encode() const {
   std::string bytes;
   Encoder out(bytes);
-  for (const Relation* relation : {&own, &whole}) {
-    out.put(relation->id).put(static_cast<uint16_t>(relation->messages.size()));
-    for (const std::string& message : relation->messages) out.put_sized(message);
+  for (const Relation* relation : {&own, &whole}) write_messages(out.put(relation->id), relation->messages);
+  for (const auto& [publication, actions, is_as_whole, choice, messages] : listings) {
+    out.put_sized(publication).put_sized(actions);
+    out.put<uint8_t>((is_as_whole ? as_whole_flag : 0) | (choice.empty() ? 0 : choice_follows_flag));
+    if (!choice.empty()) write_messages(out.put_sized(choice), messages);
   }
-  for (const auto& [publication, actions, is_as_whole] : listings)
-    out.put_sized(publication).put_sized(actions).put<uint8_t>(is_as_whole);
   if (is_unlogged) out.put_raw(mark_of_unlogged_table);
   return bytes;
 }
@@ -126,12 +165,18 @@ TableDescription TableDescription::decode(Bytes bytes) {
   Decoder in(bytes);
   for (Relation* relation : {&made.own, &made.whole}) {
     relation->id = in.get<ObjectId>();
-    for (auto count = in.get<uint16_t>(); count > 0 && in.ok(); --count)
-      relation->messages.emplace_back(in.get_sized());
+    relation->messages = read_messages(in);
   }
-  while (in.ok() && !in.at_end() && in.rest() != mark_of_unlogged_table)
-    made.listings.push_back(
-        {std::string(in.get_sized()), std::string(in.get_sized()), in.get<uint8_t>() != 0});
+  while (in.ok() && !in.at_end() && in.rest() != mark_of_unlogged_table) {
+    Listing listing{std::string(in.get_sized()), std::string(in.get_sized())};
+    const auto flags = in.get<uint8_t>();
+    listing.is_as_whole = (flags & as_whole_flag) != 0;
+    if ((flags & choice_follows_flag) != 0) {
+      listing.choice_of_columns = in.get_sized();
+      listing.messages = read_messages(in);
+    }
+    made.listings.push_back(std::move(listing));
+  }
   if (!in.ok()) fail_damaged_feed();
   made.is_unlogged = !in.at_end();
   return made;
@@ -142,40 +187,64 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
   if (space == nullptr || is_temporary(table.id) || table.definition) return nullptr;
   TableDescription description{
       .own = {table.id}, .whole = {table.partition_of.table}, .is_unlogged = table.is_unlogged};
-  bool is_published = false;
+  struct Member {
+    size_t listing;
+    ColumnChoice columns;
+    bool has_list;
+  };
+  std::vector<Member> members;
+  ColumnChoice stored(table.columns.size());
   for (const Publication* publication : publications_of(schema, space->parent)) {
     const bool is_as_whole = publication->shows_as_whole(table);
     const bool has_it = is_as_whole || publication->shows(table);
-    is_published |= has_it;
     description.listings.push_back({publication->name, has_it ? publication->actions : "", is_as_whole});
     if (is_as_whole) std::erase(description.listings.back().actions, 'T');  // It would empty the whole.
+    if (!has_it) continue;
+    const Table& named = is_as_whole ? partitioned_table_of(schema, table) : table;  // PU2.
+    members.push_back({description.listings.size() - 1, columns_in(*publication, named),
+                       !publication->columns_of(named.id).empty()});
+    CHECK(members.back().columns.size() == stored.size());
+    for (size_t i = 0; i < stored.size(); ++i) stored[i] = stored[i] || members.back().columns[i];  // PT3.
   }
-  if (!is_published) return std::make_shared<const PublishedTable>(table, description, false);
-  bool by_whole_row = is_known_by_whole_row(table);
-  if (table.is_partition()) {
-    const Table& whole = partitioned_table_of(schema, table);
-    description.whole = describe_relation(schema, whole, is_known_by_whole_row(whole));
-    // A change that goes by the partitioned table's name must have all that identifies a row there.
-    by_whole_row |= is_known_by_whole_row(whole) &&
-                    std::ranges::any_of(description.listings, &TableDescription::Listing::is_as_whole);
+  if (members.empty()) return std::make_shared<const PublishedTable>(description, Layout());
+  const Table& whole = table.is_partition() ? partitioned_table_of(schema, table) : table;
+  // A change that goes by the partitioned table's name must have all that identifies a row there.
+  const bool by_whole_row =
+      is_known_by_whole_row(table) ||
+      (is_known_by_whole_row(whole) &&
+       std::ranges::any_of(description.listings, &TableDescription::Listing::is_as_whole));
+  const auto describe = [&](bool as_whole, const ColumnChoice& chosen) {
+    return describe_relation(schema, as_whole ? whole : table, chosen,
+                             as_whole ? is_known_by_whole_row(whole) : by_whole_row);
+  };
+  if (table.is_partition()) description.whole = describe(/*as_whole=*/true, stored);
+  description.own = describe(/*as_whole=*/false, stored);
+
+  Layout layout{published_columns(table, stored, by_whole_row), by_whole_row, {}, table.name};
+  for (const auto& [index, columns, has_list] : members) {
+    TableDescription::Listing& listing = description.listings[index];
+    if (has_list && !lists_identity(columns, table, by_whole_row)) layout.refused_actions += listing.actions;
+    if (columns == stored) continue;
+    listing.messages = describe(listing.is_as_whole, columns).messages;
+    for (const PublishedColumn& column : layout.columns)
+      listing.choice_of_columns += columns[column.position] ? UnpackOptions::sent : UnpackOptions::left_out;
   }
-  description.own = describe_relation(schema, table, by_whole_row);
-  return std::make_shared<const PublishedTable>(table, description, by_whole_row);
+  return std::make_shared<const PublishedTable>(description, std::move(layout));
 }
 
-PublishedTable::PublishedTable(const Table& table, const TableDescription& description, bool by_whole_row)
+PublishedTable::PublishedTable(const TableDescription& description, Layout layout)
     : description_(description.encode()),
       id_(TableDescription::id_of(description_)),
       is_in_a_publication_(!description.own.messages.empty()),
-      is_known_by_whole_row_(by_whole_row),
-      columns_(is_in_a_publication_ ? published_columns(table, by_whole_row)
-                                    : std::vector<PublishedColumn>()) {
+      layout_(std::move(layout)) {
   for (const TableDescription::Listing& listing : description.listings) actions_ += listing.actions;
 }
 
 void PublishedTable::append_change(const Value* old_row, const Value* new_row, Appender& out) const {
   const char action = action_of(old_row, new_row);
-  const std::span<const PublishedColumn> columns = columns_;
+  const std::span<const PublishedColumn> columns = layout_.columns;
+  if (action != 'I' && std::ranges::count(layout_.refused_actions, action) > 0) [[unlikely]]
+    fail_without_identity(action, layout_.table_name);  // PT4.
   const auto is_kept = [&](const PublishedColumn& column) {
     return action == 'U' && identical(column.type, old_row[column.position], new_row[column.position]);
   };
@@ -183,8 +252,9 @@ void PublishedTable::append_change(const Value* old_row, const Value* new_row, A
     return column.is_identity && !is_kept(column);
   };
   out.put(action);
-  if (old_row != nullptr && (is_known_by_whole_row_ || std::ranges::any_of(columns, changes_identity))) {
-    out.put(is_known_by_whole_row_ ? 'O' : 'K');
+  if (old_row != nullptr &&
+      (layout_.is_known_by_whole_row || std::ranges::any_of(columns, changes_identity))) {
+    out.put(layout_.is_known_by_whole_row ? 'O' : 'K');
     for (const PublishedColumn& column : columns)
       append_packed_column(column.type, column.is_identity ? old_row[column.position] : Value::null(), out);
   }

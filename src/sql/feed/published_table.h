@@ -3,6 +3,8 @@
 //   PT1. Whoever sends those messages needs no schema of their time. All else that it must know is in the
 //        table's description, which is stored beside them.
 //   PT2. Changes that no publication has leave an Omission, since a later publication may ask for them.
+//   PT3. A change holds only the columns that some publication has.
+//   PT4. An update or a deletion fails if a publication of it lists columns that do not identify the row.
 #pragma once
 
 #include <algorithm>
@@ -44,6 +46,10 @@ struct TableDescription {
     std::string publication;
     std::string actions;
     bool is_as_whole = false;
+    // If it has only some of the stored columns: a letter for each of those, as UnpackOptions takes them, and
+    // the messages that replace the relation's.
+    std::string choice_of_columns = {};
+    std::vector<std::string> messages = {};
   };
 
   // The actions that the publication would have had, if it is younger than the description.
@@ -69,7 +75,14 @@ class PublishedTable {
  public:
   // Null if no publication can have the table.
   static std::shared_ptr<const PublishedTable> of(const Schema& schema, const Table& table);
-  PublishedTable(const Table& table, const TableDescription& description, bool by_whole_row);
+  // What the changes of a table in a publication are made of.
+  struct Layout {
+    std::vector<PublishedColumn> columns;
+    bool is_known_by_whole_row = false;
+    std::string refused_actions;  // PT4.
+    std::string table_name;
+  };
+  PublishedTable(const TableDescription& description, Layout layout);
 
   DescriptionId id() const { return id_; }
   const std::string& description() const { return description_; }
@@ -87,8 +100,7 @@ class PublishedTable {
   const std::string description_;
   const DescriptionId id_;
   const bool is_in_a_publication_;
-  const bool is_known_by_whole_row_;
-  const std::vector<PublishedColumn> columns_;
+  const Layout layout_;
   std::string actions_;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/check.h"
@@ -382,7 +383,9 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
   const std::lock_guard alone(changing_);
   if (!has_record_) return;
   limit_bytes_ = limit_bytes;
+  measure_rate();
   if (log_.try_to_end_former_segment()) keep_pace();
+  measured_.until = log_.settled();  // Beyond what was skipped.
   record([&](FeedRecord& next) {
     std::erase_if(next.slots, [&](const ReplicationSlot& slot) { return !database_exists(slot.database); });
     FeedPosition needed = next.end;
@@ -401,6 +404,25 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
     if (std::ranges::count(segments, tree, &FeedLog::Segment::tree) == 0) make_empty(tree);
   }
   begin_segment_if_due();
+}
+
+void ReplicationSlots::measure_rate() {
+  constexpr double memory_s = 60;
+  const io::Instant now = io::now();
+  const double seconds = io::to_seconds(now - std::exchange(measured_.at, now));
+  if (measured_.until == FeedPosition::endless || seconds <= 0) return;
+  const double fading = std::exp(-seconds / memory_s);
+  measured_.bytes = measured_.bytes * fading + static_cast<double>(stored_bytes_after(measured_.until));
+  measured_.seconds = measured_.seconds * fading + seconds;
+  stored_bytes_a_second_ = measured_.bytes / measured_.seconds;
+}
+
+std::optional<uint64_t> ReplicationSlots::seconds_left(const ReplicationSlot& slot) const {
+  const double rate = stored_bytes_a_second_;
+  if (slot.is_lost() || rate < 1) return std::nullopt;
+  const uint64_t limit = limit_bytes_;
+  return static_cast<uint64_t>(
+      static_cast<double>(limit - std::min(limit, stored_bytes_after(slot.confirmed))) / rate);
 }
 
 uint64_t ReplicationSlots::end_of_write_ahead_log() const {

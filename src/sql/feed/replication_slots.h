@@ -92,6 +92,9 @@ class ReplicationSlots {
   void tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectId)> database_exists);
   // That of the last tidy(). Zero before the first.
   uint64_t limit_bytes() const { return limit_bytes_; }
+  // How long the slot would last if its consumer confirmed nothing more, at the rate of the last minute or so.
+  // Nothing if it is lost, or hardly anything is being stored.
+  std::optional<uint64_t> seconds_left(const ReplicationSlot& slot) const;
 
  private:
   ReplicationSlot::Loss loss_since(const FeedRecord& record, const spillway::log::Lineage& lineage) const;
@@ -106,6 +109,7 @@ class ReplicationSlots {
   void adopt_slots(const std::vector<ReplicationSlot>& recorded);
   uint64_t end_of_write_ahead_log() const;
   void keep_pace();
+  void measure_rate();
   void begin_segment_if_due();
   void begin_segment();
   void make_empty(TreeId tree);
@@ -120,10 +124,17 @@ class ReplicationSlots {
   std::atomic<bool> has_record_ = false;
   std::atomic<FeedPosition> recorded_end_{};
   std::atomic<uint64_t> limit_bytes_ = 0;
+  std::atomic<double> stored_bytes_a_second_ = 0;
 
-  // Held while the record is written, and for all that must be recorded. It guards the next four.
+  // Held while the record is written, and for all that must be recorded. It guards the next five.
   io::Mutex changing_;
   std::string recorded_;
+  struct {
+    FeedPosition until = FeedPosition::endless;
+    io::Instant at;
+    double bytes = 0;  // Both sums fade.
+    double seconds = 0;
+  } measured_;
   // All that may hold a segment. They are made once and used in turn, since a transaction cannot write to a
   // tree that is newer than its snapshot.
   std::vector<TreeId> trees_;

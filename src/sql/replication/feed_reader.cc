@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/codec.h"
@@ -29,6 +30,11 @@ constexpr size_t most_known_tables = 4096;
           publication, to_string(end)));
   error.hint = "Copy the tables anew with a new slot, or start at that position to do without those changes.";
   throw error;
+}
+
+[[noreturn]] void fail_at_different_lists(std::string_view one, std::string_view other) {
+  fail(sqlstate::feature_not_supported,
+       R"(cannot use different column lists for a table in publications "{}" and "{}")", one, other);
 }
 
 }  // namespace
@@ -232,7 +238,8 @@ void FeedReader::take_change(Bytes change) {
   }
   auto* const long_values = message.size() >= long_change_bytes ? &batch_.long_values : nullptr;
   write_message(position_, [&](Appender& out) {
-    if (!append_unpacked_change(message, id, out, {table.binary_types, long_values})) fail_damaged_feed();
+    if (!append_unpacked_change(message, id, out, {table.binary_types, long_values, table.choice_of_columns}))
+      fail_damaged_feed();
   });
 }
 
@@ -257,10 +264,23 @@ FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
   const TableDescription description = TableDescription::decode(stored.value());
 
   KnownTable table{description.own, description.whole.id};
-  for (const auto& [publication, actions, is_as_whole] : description.listings) {
-    if (!publications_.contains(publication)) continue;
-    table.actions += actions;
-    if (is_as_whole) table.relation = description.whole;
+  std::vector<const TableDescription::Listing*> listings;
+  for (const TableDescription::Listing& listing : description.listings) {
+    const bool has_table = listing.is_as_whole || !listing.actions.empty();
+    if (!has_table || !publications_.contains(listing.publication)) continue;
+    listings.push_back(&listing);
+    table.actions += listing.actions;
+  }
+  // PU2: the lists of the partition itself then do not count.
+  if (std::ranges::any_of(listings, &TableDescription::Listing::is_as_whole)) {
+    table.relation = description.whole;
+    std::erase_if(listings, std::not_fn(&TableDescription::Listing::is_as_whole));
+  }
+  for (const TableDescription::Listing* listing : listings) {
+    if (listing->choice_of_columns != listings.front()->choice_of_columns)
+      fail_at_different_lists(listings.front()->publication, listing->publication);
+    table.choice_of_columns = listing->choice_of_columns;
+    if (!listing->messages.empty()) table.relation.messages = listing->messages;
   }
   for (const auto& [name, publication] : publications_) {
     for (const char action : description.actions_missed_by(publication)) {

@@ -48,6 +48,7 @@ class FeedReader {
     ObjectId whole{};
     std::string actions;
     std::map<char, std::string_view> missed_actions;  // FR3. Each with a publication that asks for it.
+    std::string choice_of_columns;
     std::vector<std::optional<Type>> binary_types;
     uint64_t announced_in_round = 0;
   };

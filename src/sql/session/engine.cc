@@ -149,6 +149,18 @@ void Engine::set_room_for_data(uint64_t bytes) { workspace_->replication_slots()
 
 bool Engine::has_replication_slots() const { return !workspace_->replication_slots().all().empty(); }
 
+std::vector<SlotOutlook> Engine::slot_outlooks() const {
+  const ReplicationSlots& slots = workspace_->replication_slots();
+  std::vector<SlotOutlook> outlooks;
+  for (const ReplicationSlot& slot : slots.all()) {
+    const std::optional<uint64_t> seconds = slots.seconds_left(slot);
+    outlooks.push_back({slot.name, slot.is_lost(), !slot.claim.expired(),
+                        slot.is_lost() ? 0 : slots.stored_bytes_after(slot.confirmed),
+                        seconds ? static_cast<int64_t>(*seconds) : -1});
+  }
+  return outlooks;
+}
+
 Seal& Engine::seal() const { return catalog_->seal(); }
 
 Revocations& Engine::revocations() const { return catalog_->revocations(); }

@@ -4,9 +4,11 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/units.h"
+#include "sql/feed/slot_outlook.h"
 
 namespace spillway {
 class Database;
@@ -78,6 +80,7 @@ class Engine {
   // The primary runs this in a task, until that is cancelled. It also expires notifications.
   void tend_change_feed();
   bool has_replication_slots() const;
+  std::vector<SlotOutlook> slot_outlooks() const;
   // By how much the data could grow before a page store's disk is full. It is read every few seconds.
   void set_room_for_data(uint64_t bytes);
 

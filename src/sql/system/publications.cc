@@ -27,13 +27,21 @@ std::vector<const Publication*> own_publications(const RowWriter& writer) {
   return publications_of(writer.schema(), own_database(writer.execution()));
 }
 
+// As an int2vector, or NULL.
+Value listed_columns(const Publication& publication, ObjectId table, Arena& arena) {
+  std::vector<Value> numbers;
+  for (const int16_t number : publication.columns_of(table)) numbers.push_back(Value::of_integer(number));
+  return numbers.empty() ? Value::null() : Array::pack(numbers, arena, /*lower_bound=*/0);
+}
+
 Value tables_of_publication(Call call, std::string_view name) {
   const Execution& execution = Execution::of(call.context);
   const Publication* publication = find_publication(execution.schema(), own_database(execution), name);
   if (publication == nullptr) fail(sqlstate::undefined_object, R"(publication "{}" does not exist)", name);
   std::vector<Value> rows;
   for (const Table* table : publication->shown_tables(execution.schema())) {
-    const std::array fields{Value::of_integer(static_cast<int64_t>(table->id)), Value::null(), Value::null()};
+    const std::array fields{Value::of_integer(static_cast<int64_t>(table->id)),
+                            listed_columns(*publication, table->id, call.arena()), Value::null()};
     rows.push_back(Composite::pack(call.node.type.element(), fields, call.arena()));
   }
   return Array::pack(rows, call.arena());
@@ -110,7 +118,10 @@ void fill_publication_members(RowWriter& writer) {
   for (const Publication* publication : own_publications(writer)) {
     for (const ObjectId table : publication->tables) {
       if (writer.schema().find<Table>(table) != nullptr)
-        writer.add({{"oid", oid++}, {"prpubid", publication->id}, {"prrelid", table}});
+        writer.add({{"oid", oid++},
+                    {"prpubid", publication->id},
+                    {"prrelid", table},
+                    {"prattrs", listed_columns(*publication, table, writer.arena())}});
     }
   }
 }
@@ -119,8 +130,10 @@ void fill_publication_tables(RowWriter& writer) {
   for (const Publication* publication : own_publications(writer)) {
     for (const Table* table : publication->shown_tables(writer.schema())) {
       std::vector<Value> names;
-      names.reserve(table->columns.size());
-      for (const Column& column : table->columns) names.push_back(Value::of_bytes(column.name));
+      for (size_t position = 0; position < table->columns.size(); ++position) {
+        if (publication->has_column(*table, position))
+          names.push_back(Value::of_bytes(table->columns[position].name));
+      }
       writer.add({{"pubname", publication->name},
                   {"schemaname", name_of_namespace(writer.schema(), table->parent)},
                   {"tablename", table->name},

@@ -213,8 +213,12 @@ Type Binder::unify(std::span<const Expression*> expressions, std::string_view co
   if (std::ranges::any_of(expressions, is_other_row)) {
     for (const Expression*& each : expressions) each = as_parent_row(each);
   }
-  const std::optional<Type> type = common_type(expressions);
+  std::optional<Type> type = common_type(expressions);
   if (!type) fail(sqlstate::datatype_mismatch, "{} types cannot be matched", construct);
+  // A vector beside NULL stays one, although only its modifier makes it so.
+  const auto is_typed = [](const Expression* each) { return !each->type.is(TypeId::unknown); };
+  const auto typed = std::ranges::find_if(expressions, is_typed);
+  if (std::ranges::count_if(expressions, is_typed) == 1 && is_vector((*typed)->type)) type = (*typed)->type;
   for (const Expression*& expression : expressions) {
     if (!can_cast(expression->type, *type, Coercion::implicit)) {
       fail(sqlstate::cannot_coerce, "{} could not convert type {} to {}", construct,

@@ -25,10 +25,14 @@ struct Stmt
 
 struct PublicationStmt {
   enum class Action : uint8_t { create, add_tables, drop_tables, set, drop, set_owner };
+  struct ListedTable {
+    ObjectName name;
+    Identifiers columns;
+  };
 
   Action action;
   Identifiers names;
-  List<ObjectName> tables = {};
+  List<ListedTable> tables = {};
   List<Option> options = {};
   bool all_tables = false;
   bool if_exists = false;

@@ -8,9 +8,9 @@ std::optional<ast::PublicationStmt> Transformer::publication_statement(const Raw
   const auto table = [&](const RawNode& item) {
     const PgQuery__PublicationTable* listed = item.publication_obj_spec->pubtable;
     reject(listed == nullptr, "TABLES IN SCHEMA");
-    reject(listed->where_clause != nullptr || listed->n_columns > 0,
-           "a row filter or a list of columns in a publication");
-    return table_name(*listed->relation);
+    reject(listed->where_clause != nullptr, "a row filter in a publication");
+    return ast::PublicationStmt::ListedTable{table_name(*listed->relation),
+                                             identifiers(nodes(listed->columns, listed->n_columns))};
   };
   const auto definition = [&](Action action, const auto& raw) {
     return ast::PublicationStmt{action, one(raw.pubname),
