@@ -181,6 +181,23 @@ TEST(Gateway, ARequestThatTheSuccessorAnswersFromItsOutcomeIsNotSentAgain) {
   });
 }
 
+TEST(Gateway, IdleSessionsAreResumedBitByBitUnlessTheirClientsSpeak) {
+  with_scene([](Scene& scene) {
+    std::vector<TestClient> clients;
+    for (uint32_t id = 0; id < 350; ++id) clients.push_back(scene.log_in(StreamId{id}));
+    clients[349].send(pay);
+    scene.a.frames();
+    scene.fail_over();
+    const std::string at_once = scene.b.frames();
+    EXPECT_THAT(at_once, testing::StartsWith("Resume(349,"));
+    EXPECT_THAT(at_once, testing::Not(HasSubstr("Resume(300,")));
+    clients[348].send(pay);
+    EXPECT_THAT(scene.b.frames(), HasSubstr("Resume(348,"));
+    wait(400ms);
+    EXPECT_THAT(scene.b.frames(), HasSubstr("Resume(347,"));
+  });
+}
+
 TEST(Gateway, APauseOfThePrimaryCostsNoSession) {
   with_scene([](Scene& scene) {
     const TestClient client = scene.log_in();

@@ -59,7 +59,7 @@ void Stream::read_requests() {
     }
     shared_.request_bytes.add(*count);
     requests_.append({buffer.data(), *count});
-    send_requests();
+    is_held() && link_.is_connected() ? attach() : send_requests();
     if (*count == buffer.size()) {
       buffer.resize(std::min(2 * buffer.size(), RequestBuffer::most_unsent_bytes));
     } else if (buffer.size() > least_read_bytes && *count < least_read_bytes) {

@@ -9,6 +9,8 @@ namespace spillway::gateway {
 namespace {
 
 constexpr io::Duration watch_interval = std::chrono::milliseconds(100);
+// In each interval. That takes a tenth of the time of the primary's worker.
+constexpr size_t idle_resumptions_at_once = 100;
 
 }  // namespace
 
@@ -93,14 +95,16 @@ void Trunk::on_connected(const frames::Welcome& welcome) {
   on_welcome_(welcome);
 }
 
-// Those whose clients wait go first.
+// TK3.
 void Trunk::attach_held_streams() {
-  has_returned_streams_ = false;
-  for (const bool awaits_answer : {true, false}) {
-    for_each_stream([&](Stream& stream) {
-      if (stream.is_held() && stream.awaits_answer() == awaits_answer) stream.attach();
-    });
-  }
+  for_each_stream([](Stream& stream) {
+    if (stream.is_held() && stream.awaits_answer()) stream.attach();
+  });
+  size_t idle_streams = 0;
+  for_each_stream([&](Stream& stream) {
+    if (stream.is_held() && ++idle_streams <= idle_resumptions_at_once) stream.attach();
+  });
+  has_held_streams_ = idle_streams > idle_resumptions_at_once;
 }
 
 void Trunk::on_disconnected() {
@@ -122,7 +126,7 @@ void Trunk::route(const auto& frame) {
   if (slot.stream == nullptr || !slot.stream->is_known_to_primary() || (slot.stream->has_ended() && !is_last))
     return;
   slot.stream->take(frame);
-  if (is_last && slot.stream->is_held()) has_returned_streams_ = true;
+  if (is_last && slot.stream->is_held()) has_held_streams_ = true;
   if (!std::exchange(slot.is_unsettled, true)) unsettled_.push_back(id);
 }
 
@@ -145,13 +149,13 @@ void Trunk::keep_watch() {
   do {
     link_.follow_databases();
     note_liveness();
-    if (!is_live_ || has_returned_streams_) {
+    if (!is_live_ || has_held_streams_) {
       const io::Instant now = io::now();
       for_each_stream([&](Stream& stream) {
         if (!is_live_ || stream.is_held()) stream.note_outage(now);
       });
     }
-    if (has_returned_streams_ && link_.is_connected()) attach_held_streams();
+    if (has_held_streams_ && link_.is_connected()) attach_held_streams();
   } while (io::sleep_for(watch_interval).ok());
 }
 

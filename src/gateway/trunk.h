@@ -3,6 +3,8 @@
 //        send frames for it (N10).
 //   TK2. A cancel request's connection stays open until the request can do no more, so that it never hits a
 //        statement which its client sends afterwards.
+//   TK3. A new primary gets the sessions of clients that wait at once, and the idle ones bit by bit. So thousands
+//        of those delay no payment.
 #pragma once
 
 #include <functional>
@@ -60,8 +62,8 @@ class Trunk final : private PrimaryLink::Listener {
   std::vector<uint32_t> unsettled_;
   size_t stream_count_ = 0;
   bool is_live_ = false;
-  bool has_returned_streams_ = false;  // The present primary has given some back, to be resumed.
-  std::set<uint64_t> cancels_;         // The tags of those that the primary has yet to answer.
+  bool has_held_streams_ = false;  // Although it is connected.
+  std::set<uint64_t> cancels_;     // The tags of those that the primary has yet to answer.
   uint64_t last_cancel_tag_ = 0;
   io::Signal changed_;
   PrimaryLink link_;

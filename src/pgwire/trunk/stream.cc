@@ -70,7 +70,8 @@ void Stream::give_credit() {
   if (request_limit_ - read_ > window_bytes_ / 2) return;
   const bool is_filled = request_limit_ - read_ == input_.size() - input_taken_;
   const size_t wider = std::min(2 * window_bytes_, widest_window_bytes);
-  if (is_filled && owner_ != nullptr && wider_window_.try_resize(wider - first_request_limit, MemoryNeed::spillable)) {
+  if (is_filled && owner_ != nullptr &&
+      wider_window_.try_resize(wider - first_request_limit, MemoryNeed::spillable)) {
     window_bytes_ = wider;
   } else {
     window_bytes_ = std::max<size_t>(window_bytes_ / 4 * 3, first_request_limit);
