@@ -96,7 +96,8 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
     const std::optional<std::string> replies = missed_replies(*outcome, frame.received);
     values = saved.apply(outcome->changes) ? values_in(saved, ticket->session, term.signer) : std::nullopt;
     if (!replies || !values)
-      return in_doubt("its last request has committed, but the replies to that are gone");
+      return in_doubt(
+          "its last request has taken effect, wholly or in part, but the replies to that are gone");
     if (outcome->has_lost_unnamed) values->unnamed = nullptr;
     if (const Status sent = stream.write(*replies, io::after(longest_silence)); !sent.ok())
       return not_now(sent);

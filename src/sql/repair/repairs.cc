@@ -7,6 +7,7 @@
 #include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
 #include "sql/repair/row_check.h"
+#include "txn/outcomes/outcomes.h"
 #include "txn/repair/release.h"
 
 namespace spillway::sql {
@@ -43,7 +44,13 @@ Result<std::string> Repairs::release_page(PageId id, Consent consent) {
 Result<std::string> Repairs::replace_tree(TreeId tree, const RepairCommand& command) {
   const std::shared_ptr<const Schema> schema = tools_.catalog.current();
   const Table* const table = schema->owner_of(tree);
-  if (table == nullptr) return give_up_tree_of_feed(tree);
+  if (table == nullptr) {
+    ASSIGN_OR_RETURN(const bool has_outcomes, txn::Outcomes::is_kept_in(tools_.catalog.database(), tree));
+    if (!has_outcomes) return give_up_tree_of_feed(tree);
+    return error(Code::invalid_argument,
+                 "the page holds no rows, only replies that are kept for a gateway. Restart each gateway. "
+                 "The page is freed ten minutes later");
+  }
   if (tree != table->tree) {
     const ObjectId index = std::ranges::find(table->indexes, tree, &Index::tree)->id;
     Result<std::string> report = rebuild_indexes(tools_, table->id, {index});

@@ -30,6 +30,13 @@ std::string record_key_of(TrunkName name) {
   return key;
 }
 
+Result<TrunkRecord> decode_record(Bytes value) {
+  Decoder fields(value);
+  const auto record = fields.get<TrunkRecord>();
+  RETURN_IF_ERROR(fields.finish("record of a trunk's outcomes"));
+  return record;
+}
+
 Status begin_housekeeping(Transaction& transaction) {
   Housekeeping::never_observe(transaction);
   transaction.begin_statement({.timeout = time_limit});
@@ -41,10 +48,25 @@ Result<std::optional<TrunkRecord>> lock_record(Transaction& transaction, TrunkNa
   std::string value;
   ASSIGN_OR_RETURN(const bool exists, transaction.get_for_update(first_tree, record_key_of(name), value));
   if (!exists) return std::optional<TrunkRecord>();
-  Decoder fields(value);
-  const auto record = fields.get<TrunkRecord>();
-  RETURN_IF_ERROR(fields.finish("record of a trunk's outcomes"));
+  ASSIGN_OR_RETURN(const TrunkRecord record, decode_record(value));
   return std::optional(record);
+}
+
+Status for_each_record(Database& database, absl::FunctionRef<void(TrunkName, const TrunkRecord&)> visit) {
+  Transaction transaction(database);
+  RETURN_IF_ERROR(begin_housekeeping(transaction));
+  const std::string begin(1, Outcomes::key_initial);
+  const std::string end(1, Outcomes::key_initial + 1);
+  ASSIGN_OR_RETURN(Cursor cursor, transaction.scan(first_tree, {begin, end}));
+  while (true) {
+    ASSIGN_OR_RETURN(const bool found, cursor.next());
+    if (!found) return {};
+    Decoder key(cursor.key().substr(begin.size()));
+    const TrunkName name{key.get<uint64_t>(), key.get<uint16_t>()};
+    RETURN_IF_ERROR(key.finish("name of a trunk"));
+    ASSIGN_OR_RETURN(const TrunkRecord record, decode_record(cursor.value()));
+    visit(name, record);
+  }
 }
 
 }  // namespace
@@ -148,20 +170,17 @@ void Outcomes::tend() {
 
 // Those that an earlier primary has left count as held until now.
 Status Outcomes::list_stored_trunks() {
-  Transaction transaction(database_);
-  RETURN_IF_ERROR(begin_housekeeping(transaction));
-  const std::string begin(1, key_initial);
-  const std::string end(1, key_initial + 1);
-  ASSIGN_OR_RETURN(Cursor cursor, transaction.scan(first_tree, {begin, end}));
-  while (true) {
-    ASSIGN_OR_RETURN(const bool found, cursor.next());
-    if (!found) return {};
-    Decoder key(cursor.key().substr(begin.size()));
-    const TrunkName name{key.get<uint64_t>(), key.get<uint16_t>()};
-    RETURN_IF_ERROR(key.finish("name of a trunk"));
+  return for_each_record(database_, [this](TrunkName name, const TrunkRecord&) {
     const std::lock_guard guard(latch_);
     entry_of(name);
-  }
+  });
+}
+
+Result<bool> Outcomes::is_kept_in(Database& database, TreeId tree) {
+  bool is_found = false;
+  RETURN_IF_ERROR(for_each_record(
+      database, [&](TrunkName, const TrunkRecord& record) { is_found |= record.tree == tree; }));
+  return is_found;
 }
 
 Status Outcomes::expire(TrunkName name, const std::shared_ptr<TrunkOutcomes>& trunk) {

@@ -94,6 +94,9 @@ class Outcomes {
   // reads go on (P4). It fails if it cannot tell whether the trunk has rows.
   Result<Hold> hold(TrunkName name);
 
+  // Whether that tree holds the rows of some trunk.
+  static Result<bool> is_kept_in(Database& database, TreeId tree);
+
   void report(MetricsVisitor& visitor) const;
 
  private:

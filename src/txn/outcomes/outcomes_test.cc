@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "txn/api/database_parts.h"
 #include "txn/testing/story.h"
 
 namespace spillway::txn {
@@ -194,6 +195,32 @@ TEST_F(KeptOutcomes, ASuccessorRemovesThoseOfAGatewayThatNeverReturns) {
     EXPECT_NE(committed_rows(), with_one_trunk);
     ASSERT_OK(io::sleep_for(Outcomes::time_to_keep + 5s));
     EXPECT_EQ(committed_rows(), with_one_trunk);
+  });
+}
+
+TEST_F(KeptOutcomes, ADamagedTreeAnswersNothingAndIsFreedOnceItsGatewayHasGone) {
+  tell([&] {
+    database().storage().spoil_redo(
+        [](const page::Record& record) { return record.payload.find("spoiled outcome") != Bytes::npos; });
+    {
+      Teller teller(*database(), hold_);
+      teller.says = "spoiled outcome";
+      require_outcome(teller.client.start());
+      ASSERT_OK(teller.client.commit());
+    }
+    fail_over();
+    EXPECT_CODE(hold_->read(a_stream), Code::corrupt);
+    EXPECT_CODE(Teller(*database(), hold_).pay("refused"), Code::corrupt);
+    const std::vector<PageId> damaged = database().storage().quarantined_pages();
+    ASSERT_EQ(damaged.size(), 1);
+    const TreeId tree =
+        must(release_with_engine(DatabaseParts::engine_of(*database()), damaged.front())).tree;
+    EXPECT_TRUE(must(Outcomes::is_kept_in(*database(), tree)));
+
+    hold_.reset();
+    ASSERT_OK(io::sleep_for(Outcomes::time_to_keep + 1min));
+    EXPECT_FALSE(must(Outcomes::is_kept_in(*database(), tree)));
+    EXPECT_THAT(database().storage().quarantined_pages(), testing::IsEmpty());
   });
 }
 
