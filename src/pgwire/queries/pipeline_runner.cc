@@ -46,7 +46,7 @@ PipelineRunner::PipelineRunner(Prepared& prepared, Bytes messages, size_t lookah
     is_full = pipeline_.is_full(lookahead);  // PR4.
     const bool is_first = std::exchange(bytes_of_records, messages.size() - rest.size()) == 0;
     if (is_first && !rest.empty())
-      steps_.reserve(pipeline_.reserve_for(messages.size() / bytes_of_records + 1));
+      steps_.reserve(pipeline_.reserve_for(messages.size() / bytes_of_records + 1, lookahead));
   }
   is_torn_ = !is_full && bytes_of_records > 0 && is_torn_step(rest);
   if (is_torn_) {

@@ -50,9 +50,10 @@ void Pipeline::preload_from(size_t position) const {
   preload(values_.data() + first, 2 * usual_parameters * sizeof(Value));
 }
 
-size_t Pipeline::reserve_for(size_t times) {
-  calls_.reserve(std::min(times * calls_.size(), 2 * most_keys));
-  raw_.reserve(std::min(times * raw_.size(), max_parameters));
+size_t Pipeline::reserve_for(size_t times, size_t lookahead) {
+  times = std::min(times, lookahead / weight() + 1);
+  calls_.reserve(times * calls_.size());
+  raw_.reserve(times * raw_.size());
   values_.reserve(raw_.capacity());
   return calls_.capacity();
 }

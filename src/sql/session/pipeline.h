@@ -29,9 +29,7 @@ class Pipeline {
            raw_.size() - ended_parameters_ + parameters <= max_parameters;
   }
   // Whether it should take no further request, if it may look so many statements with keys ahead.
-  bool is_full(size_t lookahead) const {
-    return hinted_calls_ >= lookahead || calls_.size() >= 2 * lookahead || raw_.size() >= 4 * lookahead;
-  }
+  bool is_full(size_t lookahead) const { return weight() >= lookahead; }
   // There are as many parameters as the statement has. It and their bytes must outlive the pipeline.
   void add(Statement& statement, std::span<const RawParameter> parameters);
   // A Sync follows the statement that was added last.
@@ -40,8 +38,8 @@ class Pipeline {
   // What the statements from that position on will need first (base/preload.h).
   void preload_from(size_t position) const;
   bool ends_request(size_t position) const { return calls_[position].ends_request; }
-  // Makes room for so many times what it has, within bounds. Gives the number of statements.
-  size_t reserve_for(size_t times);
+  // Makes room for so many times what it has, unless it would be full before. Gives the number of statements.
+  size_t reserve_for(size_t times, size_t lookahead);
   void clear();
   // Whether the statement that ran last would have left a live portal. See Session::leave_portal().
   bool has_live_portal() const { return running_ && running_->is_live(); }
@@ -59,6 +57,8 @@ class Pipeline {
     bool has_fetched_function = false;  // That of the plan's CallHint.
   };
 
+  // In statements with keys. Other statements and parameters count less, since they only take memory.
+  size_t weight() const { return std::max({size_t{hinted_calls_}, (calls_.size() + 1) / 2, raw_.size() / 4}); }
   bool is_batch_of_writes(bool is_in_block) const;
   void gather_keys(KeyBatch& keys, const SessionState& session);
   void add_keys_of(Call& call, KeyBatch& keys, const TimeContext& time, const SessionState& session);
