@@ -97,7 +97,8 @@ Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_ac
       large_message_budget_(options_.large_message_budget_bytes),
       sessions_(options_.max_connections),
       turnstiles_(workers.worker_count()),
-      acknowledgements_(workers.worker_count()) {
+      acknowledgements_(workers.worker_count()),
+      fetches_(workers.worker_count()) {
   while (stacks_.size() < workers.worker_count())
     stacks_.emplace_back(std::max(pooled_stacks / workers.worker_count(), fewest_stacks_of_a_worker));
 }
@@ -180,6 +181,8 @@ void Reception::see_off(io::Socket& socket) {
   if (const std::optional<CancelKey> key = read_cancel_request(socket, io::after(std::chrono::seconds(1))))
     sessions_.cancel(*key);
 }
+
+void Reception::fetch_pages(sql::Engine& engine) { fetches_[io::worker_index()].run(engine.database()); }
 
 void Reception::acknowledge_commits(sql::Engine& engine) {
   acknowledgements_[io::worker_index()].run(engine.database());
@@ -322,7 +325,7 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
     continuation.reset();
   }
   if (!refusal)
-    ConnectionLoop(link, turnstiles_[io::worker_index()], connection).run(stacks_[io::worker_index()]);
+    ConnectionLoop(link, turnstiles_[io::worker_index()], connection).run(stacks_[io::worker_index()], fetches_[io::worker_index()]);
   sessions_.leave(*key, user);
   return refusal;
 }

@@ -25,6 +25,7 @@
 #include "pgwire/sessions.h"
 #include "pgwire/trunk/continuation.h"
 #include "pgwire/wire/link.h"
+#include "txn/api/fetch_queue.h"
 
 namespace spillway::pgwire {
 
@@ -43,8 +44,9 @@ class Reception {
   void cancel(CancelKey key) { sessions_.cancel(key); }
   // For a caller that has hung up before its login began.
   void see_off(io::Socket& socket);
-  // A task of each worker runs this for as long as that engine has clients, and is cancelled with them.
+  // A task of each worker runs each of these for as long as that engine has clients, and is cancelled with them.
   void acknowledge_commits(sql::Engine& engine);
+  void fetch_pages(sql::Engine& engine);
 
   // Whether transactions queue for the worker of the task that asks.
   bool is_worker_overloaded() const { return turnstiles_[io::worker_index()].is_overloaded(); }
@@ -85,6 +87,7 @@ class Reception {
   // Each worker has one of each.
   std::vector<Turnstile> turnstiles_;
   std::vector<AcknowledgementQueue> acknowledgements_;
+  std::vector<txn::FetchQueue> fetches_;
   std::deque<io::StackPool> stacks_;
 
   Counter logins_;

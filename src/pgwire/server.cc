@@ -260,8 +260,10 @@ void Server::lead(sql::Engine& engine) {
   if (parts_->trunks.is_listening())
     begun.of_gateways.emplace(parts_->environment, engine, parts_->signer,
                               parts_->handlers_of_streams(begun));
-  for (size_t worker = 0; worker < parts_->environment.worker_count(); ++worker)
+  for (size_t worker = 0; worker < parts_->environment.worker_count(); ++worker) {
     term->clients.spawn_on(worker, [this, &engine] { parts_->reception.acknowledge_commits(engine); });
+    term->clients.spawn_on(worker, [this, &engine] { parts_->reception.fetch_pages(engine); });
+  }
   CHECK(parts_->replace_term(std::move(term)) == nullptr);
   if (begun.of_gateways) parts_->trunks.open(*begun.of_gateways, begun.clients);
 }

@@ -60,12 +60,15 @@ class Prefetcher {
   // close together, this fetches a window of whole leaves from the first on, also beyond the last.
   void fetch_ahead_of(std::span<const Mutation> next);
 
- private:
   struct Request {
     std::span<KeyFetch> keys;
     pool::Arrivals* arrivals = nullptr;
     uint64_t inner_nodes_read = 0;
   };
+  // As fetch_keys(), for a caller that has gathered the requests itself.
+  void serve(std::span<Request* const> requests);
+
+ private:
   struct Wish {
     KeyFetch* wanted;
     Request* request;
@@ -73,7 +76,6 @@ class Prefetcher {
   using Wishes = absl::InlinedVector<Wish, max_descents_in_step>;
 
   void join_batch(Request request);
-  void serve(std::span<Request* const> requests);
   size_t fetch_neighbours(std::span<KeyFetch> keys, pool::Arrivals* arrivals);
   void fetch_in_step(Wishes& wishes);
   void fetch_leaves(RootId root, page::KeySpan keys, bool once, size_t most_leaves);

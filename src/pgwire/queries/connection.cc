@@ -3,7 +3,6 @@
 #include "base/preload.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
-#include "pgwire/queries/pipeline_runner.h"
 #include "pgwire/wire/conversion.h"
 #include "pgwire/wire/failures.h"
 #include "sql/types/memory_charge.h"
@@ -136,6 +135,29 @@ void Connection::preload() const {
   transport_.replies().preload();
 }
 
+bool Connection::try_to_queue_record(txn::FetchQueue& queue) {
+  constexpr size_t most_bytes = 1 * KiB;
+  const Bytes unread = transport_.inbox().unread();
+  if (!unread.starts_with('B') || unread.size() > most_bytes || has_ended() || skipping_to_sync_ ||
+      session_.is_in_transaction() || settings_.client_encoding() != nullptr) {
+    return false;
+  }
+  QueuedRecord::Loan record = QueuedRecord::make(queue, prepared_, unread);
+  if (record->runner.bytes() < unread.size()) return false;
+  prefetcher_.note_fetch(unread, unread.size());
+  record->runner.fetch(session_, &record->request);
+  record_ = std::move(record);
+  return record_->request.is_submitted();
+}
+
+void Connection::await_pages() {
+  QueuedRecord& record = *record_;
+  record.request.wait();
+  preload_object(record);
+  preload();
+  session_.preload();
+}
+
 // False if the next message is for handle().
 bool Connection::run_pipeline() {
   if (settings_.client_encoding() != nullptr) return false;  // Its messages must be converted first.
@@ -144,9 +166,12 @@ bool Connection::run_pipeline() {
     if (unread.starts_with('P')) prefetcher_.keep_ahead(unread);
     return false;
   }
-  const Bytes fetched = prefetcher_.fetched_part_of(unread);
   sql::Failure failed;
-  {  // A refusal may take statements away, so the runner ends first.
+  if (const QueuedRecord::Loan record = std::move(record_)) {
+    if (record->request.is_submitted()) session_.finish_fetch(record->request);
+    failed = run_records(record->runner);
+  } else {
+    const Bytes fetched = prefetcher_.fetched_part_of(unread);
     PipelineRunner runner(prepared_, fetched.empty() ? unread : fetched, lookahead());
     if (runner.has_stopped_short()) prefetcher_.keep_ahead(unread);
     if (!runner.has_next()) return false;
@@ -154,18 +179,22 @@ bool Connection::run_pipeline() {
       prefetcher_.note_fetch(unread, runner.bytes());
       runner.fetch(session_);
     }
-    do {
-      is_amid_request_ = true;
-      failed = runner.run_next(session_, responder_, transport_.inbox());
-      if (failed || !runner.is_at_sync() || has_ended()) break;
-      handle(*transport_.inbox().take());
-    } while (runner.has_next() && !has_ended() && settings_.client_encoding() == nullptr);
-    if (!failed && runner.has_come_to_torn_request()) transport_.inbox().await_more();
+    failed = run_records(runner);
   }
   if (failed) [[unlikely]] {
     skip_to_sync(std::move(failed));
   }
   return true;
+}
+
+sql::Failure Connection::run_records(PipelineRunner& runner) {
+  while (runner.has_next() && !has_ended() && settings_.client_encoding() == nullptr) {
+    is_amid_request_ = true;
+    if (sql::Failure failed = runner.run_next(session_, responder_, transport_.inbox())) return failed;
+    if (runner.is_at_sync() && !has_ended()) handle(*transport_.inbox().take());
+  }
+  if (runner.has_come_to_torn_request()) transport_.inbox().await_more();
+  return nullptr;
 }
 
 // Pages that are fetched too early leave the cache again before they are used.

@@ -8,6 +8,7 @@
 #include "pgwire/queries/extended_query.h"
 #include "pgwire/queries/pipeline_prefetcher.h"
 #include "pgwire/queries/prepared.h"
+#include "pgwire/queries/queued_record.h"
 #include "pgwire/queries/responder.h"
 #include "pgwire/wire/transport.h"
 #include "sql/session/session.h"
@@ -45,6 +46,10 @@ class Connection {
   void note_arrival();
   // So many connections of its worker have requests under way. The more, the less far each looks ahead.
   void note_crowd(size_t connections) { crowd_ = connections; }
+  // If all that has arrived is a small record, the queue may fetch its pages. The caller must then call await_pages(),
+  // which needs little stack, before it serves the request.
+  [[nodiscard]] bool try_to_queue_record(txn::FetchQueue& queue);
+  void await_pages();
   // Serves at least the next request, as far as it has arrived. False once there is nothing more to do for now.
   bool serve_request();
 
@@ -69,6 +74,7 @@ class Connection {
   static constexpr size_t idle_query_capacity = 4 * KiB;
 
   bool run_pipeline();
+  sql::Failure run_records(PipelineRunner& runner);
   size_t lookahead() const;
   // True if the message has ended a request.
   bool handle(const Message& message);
@@ -87,6 +93,7 @@ class Connection {
   Prepared prepared_;  // They belong to the session, and must go first.
   ExtendedQuery extended_;
   PipelinePrefetcher prefetcher_;
+  QueuedRecord::Loan record_;  // It is decoded, and runs next.
   size_t crowd_ = 1;
   bool is_amid_request_ = false;  // Some of its messages have been handled.
   bool skipping_to_sync_ = false;

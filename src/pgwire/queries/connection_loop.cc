@@ -11,22 +11,36 @@ constexpr size_t crowded_bytes = static_cast<size_t>(MemoryNeed::spillable);
 constexpr io::Duration long_time_in_line = std::chrono::milliseconds(50);
 
 // It waits on its own stack, of which it keeps a page or two, and works on a borrowed one.
-void ConnectionLoop::run(io::StackPool& stacks) {
+void ConnectionLoop::run(io::StackPool& stacks, txn::FetchQueue& fetches) {
   connection_.greet();
   own_stack_.resize(io::shrink_own_stack());
   reserve_headroom();
   for (Status received;; received = receive()) {
+    bool is_queued = false;
     const auto work = [&] {
-      note_arrival(received);
-      while (connection_.serve_request()) {
+      if (!std::exchange(is_queued, false)) {
+        note_arrival(received);
+        is_queued = received.ok() && connection_.try_to_queue_record(fetches);
       }
-      if (!connection_.has_ended()) become_idle();
+      if (!is_queued) serve_requests();
     };
-    if (!stacks.try_run(work)) work_on_own_stack(work);
+    do {
+      if (is_queued) {
+        connection_.await_pages();
+        preload_object(*this);
+      }
+      if (!stacks.try_run(work)) work_on_own_stack(work);
+    } while (is_queued);
     if (connection_.has_ended()) break;
   }
   connection_.say_farewell();
   if (session_.has_temporary_tables()) work_on_own_stack([this] { session_.close(); });
+}
+
+void ConnectionLoop::serve_requests() {
+  while (connection_.serve_request()) {
+  }
+  if (!connection_.has_ended()) become_idle();
 }
 
 // Not inlined, or the frame that waits would grow by all that a request needs.

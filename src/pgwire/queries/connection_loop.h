@@ -1,5 +1,5 @@
 // ConnectionLoop serves a client that has logged in over a Link of its own, until it leaves or its task is
-// cancelled. It waits for the client and for a turn, and lends the Connection a stack and memory.
+// cancelled. It waits for the client, for a turn and for pages, and lends the Connection a stack and memory.
 #pragma once
 
 #include "io/tasks/priority.h"
@@ -15,9 +15,10 @@ class ConnectionLoop {
   ConnectionLoop(Link& link, Turnstile& turnstile, Connection& connection)
       : link_(link), turnstile_(turnstile), connection_(connection), session_(connection.session()) {}
 
-  void run(io::StackPool& stacks);
+  void run(io::StackPool& stacks, txn::FetchQueue& fetches);
 
  private:
+  void serve_requests();
   void work_on_own_stack(absl::FunctionRef<void()> work);
   void reserve_headroom();
   void become_idle();

@@ -3,6 +3,7 @@
 #include "base/preload.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/priority.h"
+#include "txn/api/fetch_queue.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -82,8 +83,10 @@ bool PipelineRunner::take_step(Bytes& messages, BindRequest& bind) {
   return true;
 }
 
-void PipelineRunner::fetch(sql::Session& session) {
-  if (!session.fetch(pipeline_)) return session.preload();
+void PipelineRunner::fetch(sql::Session& session, txn::FetchRequest* request) {
+  const bool has_waited = session.fetch(pipeline_, request);
+  if (request != nullptr && request->is_submitted()) return;
+  if (!has_waited) return session.preload();
   // Many others have run meanwhile.
   preload_object(*this);
   preload_stack(2 * KiB);  // What a statement takes.
@@ -97,10 +100,11 @@ sql::Failure PipelineRunner::run_next(sql::Session& session, Responder& responde
     preload(inbox.unread().data(), 12 * cache_line_bytes);
     pipeline_.preload_from(next_);
   }
+  sql::Portals::Member running = session.make_stand_in();
   sql::Failure failed;
   do {
     inbox.skip(steps_[next_].message_bytes);
-    failed = run_step(next_++, session, responder);
+    failed = run_step(next_++, running, session, responder);
     // Once a step has set an encoding, the rest need converting.
     if (responder.client_encoding() != nullptr) {
       steps_.resize(next_);
@@ -109,17 +113,17 @@ sql::Failure PipelineRunner::run_next(sql::Session& session, Responder& responde
   } while (!failed && next_ < steps_.size() && !is_at_sync());
   const bool ends_transaction =
       inbox.unread().starts_with(sync) && session.status() == sql::TransactionStatus::idle;
-  if (pipeline_.has_live_portal() && !ends_transaction) {  // PR1.
+  if (running.is_live() && !ends_transaction) {  // PR1.
     BoundPortal& portal = prepared_.portal_to_bind("");
-    session.leave_portal(pipeline_, next_ - 1, portal.portal);
+    session.leave_portal(pipeline_, next_ - 1, running, portal.portal);
     portal.result_formats = std::move(steps_[next_ - 1].result_formats);
     portal.bound = true;
   }
-  if (is_at_sync()) session.end_record(pipeline_);
+  if (is_at_sync()) session.count_record(pipeline_);
   return failed;
 }
 
-sql::Failure PipelineRunner::run_step(size_t position, sql::Session& session, Responder& responder) {
+sql::Failure PipelineRunner::run_step(size_t position, sql::Portals::Member& running, sql::Session& session, Responder& responder) {
   const Step& step = steps_[position];
   const auto answer_bind = [&] {
     const sql::ResultColumns& columns = step.statement->columns();
@@ -128,7 +132,7 @@ sql::Failure PipelineRunner::run_step(size_t position, sql::Session& session, Re
     if (columns) responder.expect_rows(*columns, step.result_formats);
   };
   sql::Completion completion;
-  if (sql::Failure failed = session.run(pipeline_, position, answer_bind, completion)) return failed;
+  if (sql::Failure failed = session.run(pipeline_, position, running, answer_bind, completion)) return failed;
   responder.complete(completion);
   if (responder.is_full()) {
     if (sql::Failure refusal = responder.flush()) return refusal;

@@ -1,6 +1,6 @@
 // PipelineRunner is the short way for what drivers send for nearly every statement: a Bind of the unnamed
 // portal, perhaps a Describe of it, and an Execute of all its rows. It takes as many of those as follow one
-// another, decodes them once, and runs each in one step, without a portal. It lives on its task's stack.
+// another, decodes them once, and runs each in one step, without a portal.
 // Such statements and the Sync behind them are a *record*. It takes many records at once, fetches their pages
 // together, and runs them one after another on the connection's own session (journal/records.md).
 //   PR1. The client gets the replies that ExtendedQuery would give, and finds the same portal afterwards.
@@ -33,7 +33,8 @@ class PipelineRunner {
   size_t bytes() const { return bytes_; }
   // Whether it has stopped early, at a message that may be followed by more statements.
   bool has_stopped_short() const { return has_stopped_short_; }
-  void fetch(sql::Session& session);
+  // See Session::fetch().
+  void fetch(sql::Session& session, txn::FetchRequest* request = nullptr);
 
   bool has_next() const { return next_ < steps_.size() && prepared_.version() == version_; }  // PR3.
   // Runs the statements of the next request, and takes their messages from the inbox. After a failure the
@@ -54,7 +55,7 @@ class PipelineRunner {
   };
 
   bool take_step(Bytes& messages, BindRequest& bind);
-  sql::Failure run_step(size_t position, sql::Session& session, Responder& responder);
+  sql::Failure run_step(size_t position, sql::Portals::Member& running, sql::Session& session, Responder& responder);
 
   Prepared& prepared_;
   const uint64_t version_;

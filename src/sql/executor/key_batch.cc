@@ -16,14 +16,18 @@ void KeyBatch::add(TreeId tree, Bytes key, std::optional<TreeId> leads_to) {
   keys_.push_back({tree, key, leads_to});
 }
 
-bool KeyBatch::pass_on(bool (Transaction::*fetch)(std::span<const TreeKey>)) {
-  if (keys_.empty()) return false;
+std::span<const TreeKey> KeyBatch::keys() {
   const char* next = bytes_.data();
   for (TreeKey& each : keys_) {
     each.key = Bytes(next, each.key.size());
     next += each.key.size();
   }
-  const bool was_missing = (transaction_.*fetch)({keys_.data(), keys_.size()});
+  return {keys_.data(), keys_.size()};
+}
+
+bool KeyBatch::pass_on(bool (Transaction::*fetch)(std::span<const TreeKey>)) {
+  if (keys_.empty()) return false;
+  const bool was_missing = (transaction_.*fetch)(keys());
   keys_.resize(0);  // Unlike clear(), this keeps the room.
   bytes_.resize(0);
   return was_missing;

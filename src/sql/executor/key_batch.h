@@ -31,6 +31,8 @@ class KeyBatch {
   bool fetch() { return pass_on(&Transaction::fetch); }
   // In place of fetch(), if the statement will write most of these keys.
   bool fetch_to_change() { return pass_on(&Transaction::fetch_to_change); }
+  // For a caller that has them fetched in another way. They last until the next call.
+  std::span<const TreeKey> keys();
 
  private:
   bool pass_on(bool (Transaction::*fetch)(std::span<const TreeKey>));

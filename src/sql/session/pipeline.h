@@ -1,5 +1,5 @@
 // Pipeline is a list of prepared statements with their parameters, which a client has sent together and wants
-// run to their ends. They may be those of several requests. It lives on its task's stack, and points into the client's messages.
+// run to their ends. They may be those of several requests. It points into the client's messages.
 //   PL1. The keys of all its statements are found and fetched together, before the first of them locks a row.
 //   PL2. Working out those keys changes nothing, and ignores bad input. Each statement raises its own errors
 //        when its turn comes.
@@ -12,11 +12,12 @@
 #include <span>
 
 #include "sql/executor/key_batch.h"
-#include "sql/executor/portals.h"
 #include "sql/session/parameters.h"
 #include "sql/session/statement.h"
 
 namespace spillway::sql {
+
+class SessionState;
 
 class Pipeline {
  public:
@@ -41,8 +42,6 @@ class Pipeline {
   // Makes room for so many times what it has, unless it would be full before. Gives the number of statements.
   size_t reserve_for(size_t times, size_t lookahead);
   void clear();
-  // Whether the statement that ran last would have left a live portal. See Session::leave_portal().
-  bool has_live_portal() const { return running_ && running_->is_live(); }
 
  private:
   friend class Session;
@@ -71,7 +70,6 @@ class Pipeline {
   uint32_t ended_calls_ = 0;  // These two are of the requests that have ended.
   uint32_t ended_parameters_ = 0;
   bool has_run_record_ = false;
-  std::optional<Portals::Member> running_;  // In place of a portal, which would have gone cold.
 };
 
 }  // namespace spillway::sql

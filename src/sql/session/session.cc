@@ -15,6 +15,7 @@
 #include "sql/system/system.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
+#include "txn/api/fetch_queue.h"
 #include "txn/api/receipts.h"
 
 namespace spillway::sql {
@@ -260,11 +261,10 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
   });
 }
 
-Failure Session::run(Pipeline& pipeline, size_t position, absl::FunctionRef<void()> on_bound,
+Failure Session::run(Pipeline& pipeline, size_t position, Portals::Member& member, absl::FunctionRef<void()> on_bound,
                      Completion& completion) {
   const Pipeline::Call& call = pipeline.calls_[position];
   Statement& statement = *call.statement;
-  Portals::Member& member = pipeline.running_ ? *pipeline.running_ : pipeline.running_.emplace(*state_);
   Run& run = member.run;
   return guarded([&] {
     const MemoryWaiver waiver(*state_, statement.has_memory_waiver());
@@ -293,18 +293,16 @@ Failure Session::run(Pipeline& pipeline, size_t position, absl::FunctionRef<void
   });
 }
 
-void Session::leave_portal(Pipeline& pipeline, size_t position, Portal& portal) {
-  CHECK(pipeline.has_live_portal() && !portal.is_live());
+void Session::leave_portal(Pipeline& pipeline, size_t position, Portals::Member& running, Portal& portal) {
+  CHECK(running.is_live() && !portal.is_live());
   Statement& statement = *pipeline.calls_[position].statement;
   if (portal.statement_.get() != &statement) portal.statement_ = statement.shared_from_this();
   if (!portal.member_) portal.member_ = std::make_unique<Portals::Member>(*state_);
-  portal.member_->run.end_like(pipeline.running_->run);
-  state_->block.portals().replace_youngest(*pipeline.running_, *portal.member_);
+  portal.member_->run.end_like(running.run);
+  state_->block.portals().replace_youngest(running, *portal.member_);
 }
 
-void Session::end_record(Pipeline& pipeline) {
-  pipeline.running_->end();
-  pipeline.running_->run.reset();
+void Session::count_record(Pipeline& pipeline) {
   state_->activity.count_record(/*begins_batch=*/!std::exchange(pipeline.has_run_record_, true));
 }
 
@@ -384,8 +382,8 @@ void Session::preload() const {
 }
 
 void Session::preload_for_fetch() const {
-  spillway::preload(state_.get(), 2 * cache_line_bytes);
-  state_->transaction.preload();
+  preload_for_confirm();
+  spillway::preload(&state_->standby, 3 * cache_line_bytes);
 }
 
 void Session::preload_for_confirm() const {
@@ -394,18 +392,31 @@ void Session::preload_for_confirm() const {
   spillway::preload(&state_->activity, 2 * cache_line_bytes);
 }
 
-bool Session::fetch(Pipeline& pipeline) {
+bool Session::fetch(Pipeline& pipeline, txn::FetchRequest* request) {
   if (pipeline.hinted_calls_ == 0 || state_->queue_refusal != SessionState::QueueRefusal::none) return false;
   begin_request();
   const io::Instant began = io::recent_time();
   const PageReads before = PageReads::current();
   KeyBatch keys(state_->transaction, Pipeline::most_keys);
   pipeline.gather_keys(keys, *state_);
+  if (request != nullptr && !is_in_transaction() && request->submit(keys.keys())) {
+    fetch_submitted_at_ = began;
+    cost_of_fetch_.reads = PageReads::current().since(before);
+    return false;
+  }
   const bool has_waited =
       pipeline.is_batch_of_writes(state_->block.is_explicit()) ? keys.fetch_to_change() : keys.fetch();
   if (has_waited) state_->activity.note_pause();
   cost_of_fetch_ = {io::recent_time() - began, PageReads::current().since(before)};
   return has_waited;
+}
+
+void Session::finish_fetch(txn::FetchRequest& request) {
+  const PageReads before = PageReads::current();
+  request.pass_on_to(state_->transaction);
+  state_->activity.note_pause();
+  cost_of_fetch_.time = io::recent_time() - fetch_submitted_at_;
+  cost_of_fetch_.reads += PageReads::current().since(before);
 }
 
 // No refusal can take back what the session has done so far.

@@ -34,6 +34,10 @@
 #include "sql/types/error.h"
 #include "txn/engine/receipt.h"
 
+namespace spillway::txn {
+class FetchRequest;
+}
+
 namespace spillway::sql {
 
 class ReplicationCommands;
@@ -102,13 +106,15 @@ class Session {
   // the portal is suspended. One that is not live fails with 34000.
   [[nodiscard]] Failure execute(Portal& portal, uint64_t max_rows, std::optional<Completion>& completion);
   // As bind() and then execute() to the end, for one statement of the pipeline, whose plan needs no portal.
-  // It calls `on_bound` in between.
-  [[nodiscard]] Failure run(Pipeline& pipeline, size_t position, absl::FunctionRef<void()> on_bound,
+  // It calls `on_bound` in between. `running` stands for the portal, which would have gone cold. It is live
+  // afterwards if that would be.
+  [[nodiscard]] Failure run(Pipeline& pipeline, size_t position, Portals::Member& running, absl::FunctionRef<void()> on_bound,
                             Completion& completion);
+  Portals::Member make_stand_in() const { return Portals::Member(*state_); }
   // Makes the portal that the statement at `position`, which ran last, would have left.
-  void leave_portal(Pipeline& pipeline, size_t position, Portal& portal);
-  // Before the sync() of a request that has run from the pipeline, and after any leave_portal().
-  void end_record(Pipeline& pipeline);
+  void leave_portal(Pipeline& pipeline, size_t position, Portals::Member& running, Portal& portal);
+  // For the metrics: a whole request has run from the pipeline.
+  void count_record(Pipeline& pipeline);
   // Commits the implicit transaction, if there is one.
   [[nodiscard]] Failure sync();
   // Drops its temporary tables, which may wait for the log. Without this, the next primary does.
@@ -139,8 +145,10 @@ class Session {
   void preload_for_fetch() const;
   void preload_for_confirm() const;
   // Fetches the pages that the statements will need, and waits a moment for them. Only a hint. False if they
-  // were all there.
-  bool fetch(Pipeline& pipeline);
+  // were all there. Outside a transaction it may submit them to a request instead, and return at once. The caller
+  // then waits for that, and finishes the fetch.
+  bool fetch(Pipeline& pipeline, txn::FetchRequest* request = nullptr);
+  void finish_fetch(txn::FetchRequest& request);
   // For a hint about a statement that is about to be prepared. Null unless the session has done so lately.
   Statement* find_prepared(std::string_view text, std::span<const Type> parameter_types) {
     return statements_.find_prepared(text, parameter_types);
@@ -218,6 +226,7 @@ class Session {
   std::unique_ptr<SessionState> state_;
   bool has_only_prepared_ = false;
   bool is_amid_request_ = false;
+  io::Instant fetch_submitted_at_;
   Activity::Work cost_of_fetch_;               // That no statement has been charged with yet.
   std::unique_ptr<SimpleQuery> simple_query_;  // Many clients never send one.
   RecentStatements statements_;

@@ -21,8 +21,6 @@ constexpr uint64_t lookups_without_cache = 2;
 constexpr size_t usual_fetched_keys = 8;
 constexpr size_t keys_of_a_limited_batch = 48;
 constexpr int most_waits_for_hints = 8;
-// Such a wait heeds no timeout or cancel request. The read that follows does, and waits for the rest.
-constexpr io::Duration longest_wait_for_hints = std::chrono::milliseconds(20);
 
 Status outlived_view() {
   return error(Code::invalid_argument, "the view or cursor has outlived its transaction or savepoint");

@@ -22,6 +22,9 @@
 
 namespace spillway::txn {
 
+// Such a wait heeds no timeout or cancel request. The read that follows does, and waits for the rest.
+inline constexpr io::Duration longest_wait_for_hints = std::chrono::milliseconds(20);
+
 class Reader;
 class Scan;
 
