@@ -325,7 +325,8 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
     continuation.reset();
   }
   if (!refusal)
-    ConnectionLoop(link, turnstiles_[io::worker_index()], connection).run(stacks_[io::worker_index()], fetches_[io::worker_index()]);
+    ConnectionLoop(link, turnstiles_[io::worker_index()], connection)
+        .run(stacks_[io::worker_index()], fetches_[io::worker_index()]);
   sessions_.leave(*key, user);
   return refusal;
 }

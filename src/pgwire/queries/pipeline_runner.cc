@@ -123,7 +123,8 @@ sql::Failure PipelineRunner::run_next(sql::Session& session, Responder& responde
   return failed;
 }
 
-sql::Failure PipelineRunner::run_step(size_t position, sql::Portals::Member& running, sql::Session& session, Responder& responder) {
+sql::Failure PipelineRunner::run_step(size_t position, sql::Portals::Member& running, sql::Session& session,
+                                      Responder& responder) {
   const Step& step = steps_[position];
   const auto answer_bind = [&] {
     const sql::ResultColumns& columns = step.statement->columns();

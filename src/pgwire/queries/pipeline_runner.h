@@ -55,7 +55,8 @@ class PipelineRunner {
   };
 
   bool take_step(Bytes& messages, BindRequest& bind);
-  sql::Failure run_step(size_t position, sql::Portals::Member& running, sql::Session& session, Responder& responder);
+  sql::Failure run_step(size_t position, sql::Portals::Member& running, sql::Session& session,
+                        Responder& responder);
 
   Prepared& prepared_;
   const uint64_t version_;

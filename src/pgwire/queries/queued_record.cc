@@ -32,8 +32,8 @@ Room* borrow_room() {
 }  // namespace
 
 QueuedRecord::Loan QueuedRecord::make(txn::FetchQueue& queue, Prepared& prepared, Bytes messages) {
-  return Loan(new (borrow_room()) QueuedRecord{txn::FetchRequest(queue),
-                                               PipelineRunner(prepared, messages, PipelineRunner::least_lookahead)});
+  return Loan(new (borrow_room()) QueuedRecord{
+      txn::FetchRequest(queue), PipelineRunner(prepared, messages, PipelineRunner::least_lookahead)});
 }
 
 void QueuedRecord::GiveBack::operator()(QueuedRecord* record) const {

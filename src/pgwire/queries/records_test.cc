@@ -74,6 +74,27 @@ TEST(Records, SoDoCallsOfAFunction) {
   EXPECT_GT(overlap_of("SELECT * FROM look($1::bigint::int, NULL)"), 10);
 }
 
+TEST(Records, LoneOnesOfManyClientsAreFetchedTogetherAndSurviveTheirTable) {
+  with_statements([](TestServer& server, TestClient& client) {
+    client.query("INSERT INTO t SELECT n, repeat('p', 1500) FROM generate_series(0, 9999) AS n");
+    std::vector<TestClient> crowd;
+    while (crowd.size() < 80) {  // More on each worker than the queue serves at once.
+      crowd.push_back(server.log_in());
+      crowd.back().send(parse_message("find", "SELECT id FROM t WHERE id = $1") + frame('S'));
+      crowd.back().replies();
+    }
+    const auto expect_of_all = [&](const auto& answer_to) {
+      for (int id = 0; TestClient & each : crowd) each.send(record("find", id += 100));
+      for (int id = 0; TestClient & each : crowd) ASSERT_EQ(each.replies(), answer_to(id += 100));
+    };
+    expect_of_all([](int id) { return fmt::format("2 D({}) C(SELECT 1) Z(I)", id); });
+    client.query("TRUNCATE t");
+    expect_of_all([](int) { return "2 C(SELECT 0) Z(I)"; });
+    client.query("DROP TABLE t");
+    expect_of_all([](int) { return "E(ERROR 42P01) Z(I)"; });
+  });
+}
+
 TEST(Records, TheirAnswersLeaveTogetherUnlessOneIsSlow) {
   constexpr auto hold = std::chrono::floor<std::chrono::microseconds>(AcknowledgementQueue::longest_hold);
   with_statements([&](TestServer&, TestClient& client) {

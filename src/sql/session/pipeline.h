@@ -57,7 +57,9 @@ class Pipeline {
   };
 
   // In statements with keys. Other statements and parameters count less, since they only take memory.
-  size_t weight() const { return std::max({size_t{hinted_calls_}, (calls_.size() + 1) / 2, raw_.size() / 4}); }
+  size_t weight() const {
+    return std::max({size_t{hinted_calls_}, (calls_.size() + 1) / 2, raw_.size() / 4});
+  }
   bool is_batch_of_writes(bool is_in_block) const;
   void gather_keys(KeyBatch& keys, const SessionState& session);
   void add_keys_of(Call& call, KeyBatch& keys, const TimeContext& time, const SessionState& session);

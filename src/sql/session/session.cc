@@ -261,8 +261,8 @@ Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Comple
   });
 }
 
-Failure Session::run(Pipeline& pipeline, size_t position, Portals::Member& member, absl::FunctionRef<void()> on_bound,
-                     Completion& completion) {
+Failure Session::run(Pipeline& pipeline, size_t position, Portals::Member& member,
+                     absl::FunctionRef<void()> on_bound, Completion& completion) {
   const Pipeline::Call& call = pipeline.calls_[position];
   Statement& statement = *call.statement;
   Run& run = member.run;

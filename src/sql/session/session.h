@@ -108,8 +108,8 @@ class Session {
   // As bind() and then execute() to the end, for one statement of the pipeline, whose plan needs no portal.
   // It calls `on_bound` in between. `running` stands for the portal, which would have gone cold. It is live
   // afterwards if that would be.
-  [[nodiscard]] Failure run(Pipeline& pipeline, size_t position, Portals::Member& running, absl::FunctionRef<void()> on_bound,
-                            Completion& completion);
+  [[nodiscard]] Failure run(Pipeline& pipeline, size_t position, Portals::Member& running,
+                            absl::FunctionRef<void()> on_bound, Completion& completion);
   Portals::Member make_stand_in() const { return Portals::Member(*state_); }
   // Makes the portal that the statement at `position`, which ran last, would have left.
   void leave_portal(Pipeline& pipeline, size_t position, Portals::Member& running, Portal& portal);

@@ -102,7 +102,8 @@ void FetchQueue::serve() {
       name = context.locks().name_of(tree_id, fetch.key.substr(row_prefix.size()));
       has_all_roots &= fetch.root != no_root;
     }
-    request->descents_ = {.keys = {request->fetches_.data(), request->fetches_.size()}, .arrivals = &request->arrivals_};
+    request->descents_ = {.keys = {request->fetches_.data(), request->fetches_.size()},
+                          .arrivals = &request->arrivals_};
     if (has_all_roots) descents.push_back(&request->descents_);
   }
   context.prefetcher().serve(descents);
