@@ -14,6 +14,7 @@ class LayeredSocket : public Socket {
   bool has_peer_closed() const final { return plain_->has_peer_closed(); }
   Silence probe_peer() final { return plain_->probe_peer(); }
   void stop_probing() final { plain_->stop_probing(); }
+  void resend_early() final { plain_->resend_early(); }
   Address peer() const final { return plain_->peer(); }
 
  protected:

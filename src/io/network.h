@@ -10,6 +10,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -36,6 +37,16 @@ struct Address {
 struct Silence {
   Duration length{};               // Since anything was heard from it.
   bool is_despite_probes = false;  // It was asked in that time, and often enough to rule out a lost packet.
+};
+
+struct SegmentCounts {
+  uint64_t sent = 0;  // With data, resends included.
+  uint64_t lost = 0;
+
+  void operator+=(const SegmentCounts& more) {
+    sent += more.sent;
+    lost += more.lost;
+  }
 };
 
 class Socket {
@@ -65,6 +76,10 @@ class Socket {
   static constexpr Duration silence_before_probes = std::chrono::seconds(1);
   virtual Silence probe_peer() { return {}; }
   virtual void stop_probing() {}
+
+  // Sends a lost packet again after some milliseconds, not 200, where the kernel allows. Both ends must do this,
+  // since it also makes them acknowledge that soon. Otherwise packets that have arrived would be sent again.
+  virtual void resend_early() {}
 
   virtual Address peer() const = 0;
 
@@ -101,6 +116,10 @@ class Network {
   virtual Result<Address> look_up(const Address& address, Deadline /*deadline*/) { return address; }
   // What is wrong with looking names up, as the rest of a sentence about this node. Usually empty.
   virtual std::string trouble_with_names() const { return ""; }
+
+  // Of the connections that it has made, by their peers, since the last call.
+  virtual std::map<Address, SegmentCounts> take_segment_counts() { return {}; }
+  virtual bool can_resend_early() const { return false; }
 
   Detour& detour() { return *detour_; }
 

@@ -19,6 +19,7 @@ constexpr io::Duration reconnect_pause = 100ms;
 constexpr io::Duration pause_after_refusal = 2s;
 // Past this, a new connection finds a healed network sooner than TCP's retransmissions would.
 constexpr io::Duration silence_limit = 2s;
+constexpr io::Duration notable_silence = 300ms;
 // A node that is late for less than this is not worth moving its pages for.
 constexpr io::Duration lateness_limit = 5s;
 constexpr io::Duration unhurried_interval = 4ms;
@@ -120,6 +121,7 @@ Status Link::connect_and_serve(const io::Address& address) {
   if (++connections_ > 1) penalties_ += FlapDamper::penalty_for_reconnection;
   set_health(is_flapping_ ? Health::late : Health::up);
   set_steady(!is_flapping_);
+  is_silent_ = false;
   attempted_.set();
 
   Status receiving;
@@ -157,6 +159,7 @@ Status Link::greet(io::Channel& channel, io::Deadline deadline) {
 void Link::abandon_requests() {
   set_health(Health::down);
   set_steady(false);
+  is_silent_ = true;
   outbox_.close();
   abandon_deferred_fetches();
   take_requests(io::now());
@@ -244,6 +247,9 @@ void Link::judge_health(io::Instant now) {
   // If the primary's own link is full, all nodes are late and all go on answering. They keep their pages.
   if (oldest && !monitor_.is_slow()) last_in_time_ = std::max(last_in_time_, *oldest);
   set_steady(!is_flapping_ && now < last_in_time_ + lateness_limit);
+  if (const bool is_silent = monitor_.is_late() && now > last_heard_ + notable_silence;
+      is_silent != is_silent_)
+    is_silent_ = is_silent;
   if (verdict == health()) return;
   // Whoever submits a fetch reads the health afterwards, so each is raced either there or here.
   set_health(verdict);

@@ -73,6 +73,7 @@ class Link {
   Holder holder() const { return holder_; }
   // Whether it is connected, and has not been silent, or far slower than the others, for seconds on end.
   bool is_steady() const { return is_steady_; }
+  bool is_silent() const { return is_silent_; }                            // See MemberStatus.
   std::optional<Incarnation> incarnation() const { return incarnation_; }  // Only after stop().
   // The sum of its penalties for outages (memory/flap_damper.h).
   double penalties() const { return penalties_; }
@@ -122,6 +123,7 @@ class Link {
   std::atomic<uint64_t> connections_ = 0;
   std::atomic<double> penalties_ = 0;
   std::atomic<bool> is_flapping_ = false;
+  std::atomic<bool> is_silent_ = true;
   std::atomic<uint64_t> held_pages_ = 0;
   std::atomic<uint64_t> capacity_pages_ = 0;
   std::atomic<uint64_t> touched_slots_ = 0;

@@ -29,6 +29,7 @@ struct MemberStatus {
   Health health = Health::down;
   uint64_t held_pages = 0;   // By the node's own count.
   bool is_left_out = false;  // It is connected, but too slow, or it flaps.
+  bool is_silent = false;    // It is down, or has answered nothing for some tenths of a second.
 };
 
 }  // namespace spillway::memory

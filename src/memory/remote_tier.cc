@@ -133,7 +133,7 @@ std::vector<MemberStatus> RemoteTier::members() const {
     const Link& link = *link_in(seat.slot);
     if (seat.member)
       statuses.push_back({*seat.member, link.health(), link.occupancy().held_pages,
-                          link.health() == Health::late && !link.is_steady()});
+                          link.health() == Health::late && !link.is_steady(), link.is_silent()});
   }
   return statuses;
 }

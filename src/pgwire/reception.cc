@@ -171,6 +171,7 @@ void Reception::resume(std::unique_ptr<trunk::Stream> socket, trunk::ResumeReque
 }
 
 void Reception::let_in(Link& link, sql::Engine& engine, std::optional<Login>& login) {
+  authentications_.add();
   const MemoryAccount::Handle account = MemoryAccount::open(memory_of(login->user));
   const ChargedTo connection(account.get());
   const std::string name = login->user.name;
@@ -205,7 +206,12 @@ sql::Failure Reception::identify(Link& link, sql::Engine* engine, std::optional<
     io::end_tls(link.socket(), deadline).ignore();  // Otherwise libpq takes the request to have failed.
     return nullptr;
   }
-  if (engine == nullptr) return failure(sqlstate::cannot_connect_now, "{}", options_.reason_when_closed);
+  if (engine == nullptr) {
+    if (options_.stranded_callers)
+      authenticator_.question_stranded_caller(link, std::get<Startup>(*greeting).user,
+                                              *options_.stranded_callers, deadline);
+    return failure(sqlstate::cannot_connect_now, "{}", options_.reason_when_closed);
+  }
   // Before the watch, which would take an earlier change of the user for a new one.
   if (const Status fresh = engine->catch_up(); !fresh.ok())
     return failure(sqlstate::cannot_connect_now, "{}", fresh.message());
@@ -362,6 +368,8 @@ uint64_t Reception::abandoned_transactions() const {
 
 void Reception::report(MetricsVisitor& visitor) const {
   visitor.gauge("client_connections", "Clients that are logged in.", static_cast<double>(sessions_.size()));
+  visitor.counter("client_authentications_total", "Clients that proved who they are, let in or not.",
+                  authentications_.value());
   visitor.counter("client_logins_total", "Clients that were let in.", logins_.value());
   constexpr std::string_view of_resumptions =
       "Sessions that gateways have brought from another primary or link.";

@@ -90,6 +90,7 @@ class Reception {
   std::vector<txn::FetchQueue> fetches_;
   std::deque<io::StackPool> stacks_;
 
+  Counter authentications_;
   Counter logins_;
   Counter resumptions_;
   Counter failed_resumptions_;

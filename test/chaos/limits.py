@@ -149,6 +149,8 @@ def _measure_with_a_crowd(rig, trial, name, rate):
 
 def _measure(rig, trial, name, rate):
     scenario = SCENARIOS[name]
+    if rig.shape.has_zones:
+        _await_a_warm_standby(rig)
     trial.note(f"begin {name}")
     experiment = Experiment(rig, trial, scenario, rate)
     seen = experiment.run()
@@ -158,6 +160,12 @@ def _measure(rig, trial, name, rate):
             "lag_mib": experiment.lag_bytes // 2**20, "worst_lag_mib": experiment.worst_lag_bytes // 2**20,
             "storage_reads": [round(seen.growth("storage_reads_total", at, at + 1)) for at in range(seen.length_s)],
             "timeline": [second for second in seen.timeline if second.at < seen.length_s]}
+
+
+def _await_a_warm_standby(rig, timeout_s=300):
+    deadline = time.monotonic() + timeout_s
+    while not any(node.metrics().get("standby_warm") for node in rig.databases) and time.monotonic() < deadline:
+        time.sleep(0.2)
 
 
 def _loaded(rig, directory):

@@ -68,9 +68,9 @@ class Network:
             host.remove()
 
     @contextlib.contextmanager
-    def losing(self, senders, receivers, percent=100):
+    def losing(self, senders, receivers, percent=100, port=None):
         """Silently, and one way only."""
-        rule = f"ip saddr {{ {', '.join(senders)} }} ip daddr {{ {', '.join(receivers)} }}"
+        rule = f"ip saddr {{ {', '.join(senders)} }} ip daddr {{ {', '.join(receivers)} }}" + (f" tcp dport {port}" if port else "")
         rule += " drop" if percent == 100 else f" numgen random mod 100 < {percent} drop"
         self._rules.append(rule)
         self._install()

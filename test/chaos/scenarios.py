@@ -6,6 +6,8 @@ from typing import Callable, NamedTuple
 
 from . import faults
 from .history import ACKNOWLEDGED
+from .network import CLIENTS
+from .rig import CLIENT_PORT
 
 
 class Finding(NamedTuple):
@@ -73,6 +75,19 @@ def fails_over(seen):
             at_least("misses served by memory nodes, %", _remote_percent(seen, 0, first + 6), 90)]
 
 
+def moves_once(seen):
+    return [at_most("takeovers by the standby", seen.growth("takeovers_total", 0, seen.length_s), 1),
+            at_least("it still leads at the end", seen.samples[-1].get("leading", 0), 1)]
+
+
+def keeps_its_pace(p99_ms, first, end):
+    def judge(seen):
+        before, during = (statistics.mean(second.tps for second in seen.seconds(*span)) for span in ((-5, 0), (first, end)))
+        return [at_least("throughput meanwhile, %", 100 * during / before, 95),
+                at_most("p99 meanwhile, ms", statistics.median(second.p99_ms for second in seen.seconds(first, end)), p99_ms)]
+    return judge
+
+
 def weathers_the_storm(seen):
     evictions = seen.growth("evictions_total", 0, 20) / 20
     return [at_least("evictions a second", evictions, 50_000),
@@ -119,6 +134,21 @@ def _restarted(*nodes):
     yield
 
 
+def _pool_of(rig, node):
+    return [memory for memory in rig.memory if memory.zone == node.zone]
+
+
+@contextlib.contextmanager
+def _lossy(rig, node, percent):
+    others = [other.address for other in rig.nodes if other is not node]
+    with rig.network.losing([node.address], others, percent), rig.network.losing(others, [node.address], percent):
+        yield
+
+
+def _hidden_from_clients(rig, node):
+    return rig.network.losing([CLIENTS], [node.address], port=CLIENT_PORT)
+
+
 class Scenario(NamedTuple):
     fault: Callable  # Of the rig and its primary.
     held_s: int
@@ -130,6 +160,8 @@ class Scenario(NamedTuple):
 
 
 _UNNOTICED = [waits(1), no_errors]
+_TWO_POOLS = (("has_zones", True), ("memory_nodes", 32))
+_HANDS_OVER = {"held_s": 12, "length_s": 15, "judges": [fails_over, moves_once], "deposes": True, "shape": _TWO_POOLS}
 SCENARIOS = {
     "memory-killed": Scenario(lambda rig, _: faults.killed(rig.memory[0]), 15, 22, [*_UNNOTICED, p99_recovers]),
     "memory-frozen": Scenario(lambda rig, _: faults.frozen(rig.memory[1]), 20, 27, [*_UNNOTICED, p99_recovers]),
@@ -148,6 +180,11 @@ SCENARIOS = {
     "primary-killed": Scenario(lambda _, primary: faults.killed(primary), 12, 15, [fails_over], deposes=True),
     "primary-frozen": Scenario(lambda _, primary: faults.frozen(primary), 20, 23, [fails_over], deposes=True),
     "primary-cut-off": Scenario(lambda rig, primary: faults.cut_off(rig, primary), 12, 15, [fails_over], deposes=True),
+    "pool-killed": Scenario(lambda rig, primary: faults.killed(*_pool_of(rig, primary)), **_HANDS_OVER),
+    "pool-cut-off": Scenario(lambda rig, primary: faults.cut_off(rig, *_pool_of(rig, primary)), **_HANDS_OVER),
+    "primary-hidden-from-clients": Scenario(_hidden_from_clients, **_HANDS_OVER),
+    "primary-loses-5-percent": Scenario(lambda rig, primary: _lossy(rig, primary, 5), **_HANDS_OVER),
+    "primary-loses-1-percent": Scenario(lambda rig, primary: _lossy(rig, primary, 1), 12, 15, [*_UNNOTICED, keeps_its_pace(40, 0, 12)], shape=_TWO_POOLS),
     "eviction-storm": Scenario(lambda rig, _: faults.slowed(*rig.memory[5:7], megabits=8), 20, 25, [*_UNNOTICED, weathers_the_storm]),
     "flushers-stalled": Scenario(lambda rig, _: faults.flushers_stalled(*rig.storage), 40, 45, [pushes_back]),
 }

@@ -34,6 +34,14 @@ def private_network():
             assert libc.setns(outer.fileno(), _CLONE_NEWNET) == 0
 
 
+def filter_packets(on_departure, on_arrival=""):
+    """Within a private_network: these rules of nft replace all earlier ones."""
+    assert _private_networks, "this would change the machine's own firewall"
+    chains = "".join(f"chain {hook} {{ type filter hook {hook} priority 0;\n{rules}}}\n"
+                     for hook, rules in (("output", on_departure), ("input", on_arrival)))
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"flush ruleset\ntable ip cuts {{\n{chains}}}\n")
+
+
 class Rig:
     """Node N listens on 127.0.1.N, and has the default name, such as storage-127.0.1.2."""
 
@@ -94,20 +102,20 @@ class Rig:
 
     def cut(self, *pairs):
         """Within a private_network: the two nodes of each pair can no longer reach each other. Without pairs, it heals."""
-        self._filter("".join(f"meta skgid {_FIRST_GROUP + sender} ip daddr 127.0.1.{receiver} drop\n"
-                             for one, other in pairs for sender, receiver in ((one, other), (other, one))))
+        filter_packets("".join(f"meta skgid {_FIRST_GROUP + sender} ip daddr 127.0.1.{receiver} drop\n"
+                               for one, other in pairs for sender, receiver in ((one, other), (other, one))))
 
     def limit_rate(self, numbers, megabits):
         """Within a private_network: each of these nodes sends no more than that in a second."""
-        self._filter("".join(f"meta skgid {_FIRST_GROUP + number} meta priority set 1:{number}\n" for number in numbers))
+        filter_packets("".join(f"meta skgid {_FIRST_GROUP + number} meta priority set 1:{number}\n" for number in numbers))
         rates = {1: 40_000} | dict.fromkeys(numbers, megabits)
         subprocess.run(["tc", "-batch", "-"], text=True, check=True, input="qdisc add dev lo root handle 1: htb default 1\n" + "".join(
             f"class add dev lo parent 1: classid 1:{number} htb rate {rate}mbit quantum 65536\n" for number, rate in rates.items()))
 
-    def _filter(self, rules):
-        assert _private_networks, "this would change the machine's own firewall"
-        subprocess.run(["nft", "-f", "-"], text=True, check=True,
-                       input=f"flush ruleset\ntable ip cuts {{\nchain output {{ type filter hook output priority 0;\n{rules}}}\n}}\n")
+    def lose_packets(self, numbers, percent):
+        """Within a private_network: of what these nodes send. It is dropped on arrival, or the sender's kernel would know."""
+        filter_packets("".join(f"meta skgid {_FIRST_GROUP + number} meta mark set 1\n" for number in numbers),
+                       on_arrival=f"meta mark 1 numgen random mod 100 < {percent} drop\n")
 
     def run(self, command, *arguments, check=True):
         return run_spillway(command, *self.access, *arguments, check=check)

@@ -155,6 +155,8 @@ std::string format_table(const Survey& survey, bool in_colour) {
   table += format_counters(survey.primary()->status) +
            fmt::format("Hot set  {}\nGrowth   {}\n", outlook.describe_hot_set(), outlook.describe_growth());
   for (const std::string& slot : outlook.describe_slots()) table += fmt::format("Slot     {}\n", slot);
+  if (const std::string& why = survey.primary()->status.handover; !why.empty())
+    table += fmt::format("Handover {}\n", why);
   return table + format_versions(survey);
 }
 

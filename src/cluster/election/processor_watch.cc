@@ -62,29 +62,28 @@ ProcessorWatch::ProcessorWatch(io::Environment& environment, std::function<doubl
 
 ProcessorWatch::Observation ProcessorWatch::observe() const {
   using Times = std::pair<io::Duration, io::Duration>;
-  const auto add_up = [](std::span<const Worker> workers) {
-    Times sums;
-    for (const Worker& worker : workers) {
-      if (const std::optional<clockid_t> clock = worker.cpu_clock) sums.first += read_clock(*clock);
-      sums.second += worker.punctual.load();
-    }
-    return sums;
+  const auto times_of = [](const Worker& worker) {
+    const std::optional<clockid_t> clock = worker.cpu_clock;
+    return Times(clock ? read_clock(*clock) : io::Duration{}, worker.punctual.load());
   };
-  const std::span<const Worker> others = std::span(workers_).first(workers_.size() - 1);
-  const std::span<const Worker> reserved = std::span(workers_).last(1);
   const io::Instant start = io::now();
-  const Times others_before = add_up(others);
-  const Times reserved_before = add_up(reserved);
-  constexpr Shares well{.running = 1, .punctual = 1};
-  if (!io::sleep_for(observation_time).ok()) return {well, well};
-  if (io::clock_is_virtual()) return {{.running = simulated_share_ ? simulated_share_() : 1}, well};
-  const auto shares_since = [&](const Times& before, std::span<const Worker> workers) {
-    const auto [ran, punctual] = add_up(workers);
-    const double passed_s = io::to_seconds(io::now() - start) * static_cast<double>(workers.size());
-    return Shares{io::to_seconds(ran - before.first) / passed_s,
-                  io::to_seconds(punctual - before.second) / passed_s};
-  };
-  return {shares_since(others_before, others), shares_since(reserved_before, reserved)};
+  std::vector<Times> before(workers_.size());
+  std::ranges::transform(workers_, before.begin(), times_of);
+  if (!io::sleep_for(observation_time).ok()) return {{.running = 1, .punctual = 1}};
+  if (io::clock_is_virtual()) return {{.running = simulated_share_ ? simulated_share_() : 1}};
+  const double passed_s = io::to_seconds(io::now() - start);
+  Observation seen;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    const auto [ran, punctual] = times_of(workers_[index]);
+    seen.each.push_back({io::to_seconds(ran - before[index].first) / passed_s,
+                         io::to_seconds(punctual - before[index].second) / passed_s});
+  }
+  const std::span<const Shares> others = std::span(seen.each).first(workers_.size() - 1);
+  for (const Shares& shares : others) {
+    seen.workers.running += shares.running / static_cast<double>(others.size());
+    seen.workers.punctual += shares.punctual / static_cast<double>(others.size());
+  }
+  return seen;
 }
 
 bool ProcessorWatch::is_suspect() const {
@@ -93,7 +92,9 @@ bool ProcessorWatch::is_suspect() const {
   // It was frozen, and has better things to do now than to stand trial.
   if (io::now() - start > 2 * observation_time) return false;
   return (seen.workers.punctual < suspicious_punctuality && seen.workers.running < crawling_share) ||
-         (seen.reserved.punctual < suspicious_punctuality && seen.reserved.running < starved_share);
+         std::ranges::any_of(seen.each, [](const Shares& one) {
+           return one.punctual < suspicious_punctuality && one.running < starved_share;
+         });
 }
 
 std::optional<double> ProcessorWatch::watch() {
@@ -115,8 +116,11 @@ double ProcessorWatch::hold_trial() {
     });
   }
   const Observation seen = observe();
-  return seen.reserved.running < starved_share ? std::min(seen.reserved.running, seen.workers.running)
-                                               : seen.workers.running;
+  double share = seen.workers.running;
+  for (const Shares& one : seen.each) {
+    if (one.running < starved_share) share = std::min(share, one.running);
+  }
+  return share;
 }
 
 std::string ProcessorWatch::trouble() const {

@@ -6,7 +6,7 @@
 //        it hold a trial.
 //   PW3. It never waits for the workers that it watches. On a node that crawls under load, a task may queue
 //        there for a second.
-//   PW4. Every commit needs the reserved worker, so that one is also judged alone.
+//   PW4. Each worker is also judged alone. Every commit needs the reserved one, and any other has its clients.
 #pragma once
 
 #include <atomic>
@@ -48,8 +48,8 @@ class ProcessorWatch {
   };
 
   struct Observation {
-    Shares workers;  // Their mean.
-    Shares reserved;
+    Shares workers;            // Their mean.
+    std::vector<Shares> each;  // With the reserved one.
   };
 
   Observation observe() const;

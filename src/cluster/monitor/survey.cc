@@ -402,6 +402,7 @@ Json describe(const Survey& survey) {
           {"counters", primary.counters},
           {"outlook", survey.primary() != nullptr ? Outlook(survey).to_json() : Json()},
           {"epoch", primary.epoch},
+          {"handover", primary.handover},
           {"commit_p99_ms", primary.commit_p99_ms}};
 }
 

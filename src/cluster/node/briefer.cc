@@ -71,6 +71,11 @@ std::string Briefer::brief(const StandbyReport& standby) {
   return briefing.encode();
 }
 
+bool Briefer::has_standby_with_callers() const {
+  return std::ranges::any_of(standbys_,
+                             [](const auto& each) { return each.second.report.turns_callers_away; });
+}
+
 bool Briefer::is_warm(const std::string& standby) const {
   const auto found = standbys_.find(standby);
   return found != standbys_.end() && found->second.report.is_warm;

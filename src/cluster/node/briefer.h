@@ -24,6 +24,7 @@ class Briefer {
   void set_roster(const Roster& roster, const std::string& own_zone);
   std::string brief(const StandbyReport& standby);
   bool is_warm(const std::string& standby) const;
+  bool has_standby_with_callers() const;
 
  private:
   struct Contact {

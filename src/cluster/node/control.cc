@@ -20,6 +20,7 @@ Status check_rights(const io::Channel& channel, ControlKind kind) {
   if (kind == ControlKind::probe || kind == ControlKind::trial || kind == ControlKind::take_over ||
       kind == ControlKind::brief)
     return {};
+  if (kind == ControlKind::find_verifier) return channel.require(io::Right::read_log);  // It is in there too.
   return channel.require(io::Right::give_orders);
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "cluster/election/handover_policy.h"
 #include "cluster/monitor/node_status.h"
 #include "cluster/orders/order.h"
 #include "io/channel/channel.h"
@@ -18,8 +19,8 @@ enum class ControlKind : uint8_t {
   unknown,
   hand_over,      // To the primary: let `successor` lead.
   probe,          // To a standby, from a primary that is about to hand over: could you lead?
-  trial,          // To a standby, from a primary that crawls: what share of the processor do you get?
-  take_over,      // To a standby, from a primary that has just stopped leading, or that crawls.
+  trial,          // To a standby, from a primary whose `condition` is impaired. The answer is its own.
+  take_over,      // To a standby, from a primary that has just stopped leading, or that it outdoes.
   verify,         // To the primary: check every page and tree.
   give_order,     // To the primary, as are the next two. All three are answered with the order, in JSON.
   show_order,     // Only the id of `order` counts,
@@ -32,6 +33,7 @@ enum class ControlKind : uint8_t {
   brief,          // To the primary, from a standby. The answer is a txn::Briefing.
   configure,      // To the primary: change the cluster's settings, if any are given, and show them.
   trust_indexes,  // To the primary.
+  find_verifier,  // To the primary, from a standby: of `user`'s password.
 };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
@@ -50,13 +52,15 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
                                            {ControlKind::repair_table, "repair-table"},
                                            {ControlKind::brief, "brief"},
                                            {ControlKind::configure, "configure"},
-                                           {ControlKind::trust_indexes, "trust-indexes"}})
+                                           {ControlKind::trust_indexes, "trust-indexes"},
+                                           {ControlKind::find_verifier, "find-verifier"}})
 
 // What a standby says when it asks for a briefing.
 struct StandbyReport {
   std::string name;
   std::string zone;
   bool is_warm = false;
+  bool turns_callers_away = false;
   bool wants_opening = false;
   bool wants_heat = false;
   uint64_t heat_from = 0;
@@ -64,8 +68,8 @@ struct StandbyReport {
   Statistics pool;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StandbyReport, name, zone, is_warm, wants_opening, wants_heat,
-                                                heat_from, memory_links, pool)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StandbyReport, name, zone, is_warm, turns_callers_away,
+                                                wants_opening, wants_heat, heat_from, memory_links, pool)
 
 struct ControlRequest {
   ControlKind kind = ControlKind::unknown;
@@ -79,10 +83,15 @@ struct ControlRequest {
   std::string archive;
   bool stops_archive = false;
   StandbyReport standby;
+  Condition condition;
+  std::string reason;    // For which the primary hands over by itself,
+  unsigned penalty = 0;  // and what its HandoverPolicy passes on.
+  std::string user;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControlRequest, kind, successor, order, removed, page, table,
-                                                consent, log_limit_bytes, archive, stops_archive, standby)
+                                                consent, log_limit_bytes, archive, stops_archive, standby,
+                                                condition, reason, penalty, user)
 
 // Succeeds only if the node is running, not merely listening.
 Result<std::unique_ptr<io::Channel>> open_control(io::Environment& environment, ClusterId cluster,

@@ -7,7 +7,7 @@
 #include "cluster/monitor/outlook.h"
 #include "cluster/monitor/survey.h"
 #include "cluster/node/control.h"
-#include "cluster/node/crawl_guard.h"
+#include "cluster/node/handover_guard.h"
 #include "cluster/node/primary.h"
 #include "cluster/node/standby.h"
 #include "cluster/reads/barrier_protocol.h"
@@ -16,6 +16,7 @@
 #include "io/one_time_flag.h"
 #include "io/tasks/signal.h"
 #include "pgwire/server.h"
+#include "sql/activity/monitor.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
@@ -28,8 +29,7 @@ constexpr io::Duration probe_time_limit = 3s;
 constexpr io::Duration check_interval = 100ms;
 constexpr io::Duration return_interval = 300ms;
 constexpr io::Duration disk_interval = 5s;
-constexpr io::Duration reach_interval = 1s;
-constexpr size_t misses_to_give_way = 2;
+constexpr io::Duration reach_interval = 300ms;
 constexpr io::Duration time_to_answer = 1s;
 constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 
@@ -41,7 +41,8 @@ class DatabaseRole final : public Role {
  public:
   DatabaseRole(io::Environment& environment, const NodeSettings& node, const DatabaseSettings& settings,
                std::unique_ptr<pgwire::Server> clients, std::unique_ptr<io::ChannelServer> control,
-               std::string former_seals, std::unique_ptr<ReadPort> read_port)
+               std::string former_seals, std::unique_ptr<ReadPort> read_port,
+               std::shared_ptr<pgwire::StrandedCallers> callers)
       : environment_(environment),
         node_(node),
         settings_(settings),
@@ -49,6 +50,7 @@ class DatabaseRole final : public Role {
         watcher_(environment, registry_, settings.directory + "/roster.json", node.cluster),
         election_(environment, {node.self.name, node.cluster, settings.storage_nodes, settings.keeper_count},
                   registry_, watcher_),
+        callers_(std::move(callers)),
         clients_(std::move(clients)),
         control_(std::move(control)),
         witness_(
@@ -61,9 +63,9 @@ class DatabaseRole final : public Role {
                   .log_tail_bytes = settings.log_tail_bytes,
                   .temporary_directory = settings.directory,
                   .limits = settings.limits},
-                 watcher_, bookmark_, std::move(read_port)),
+                 watcher_, bookmark_, *callers_, std::move(read_port)),
         fitness_(environment, node.cluster, election_, standby_.placement()),
-        crawl_guard_(environment, node.cluster, settings.simulated_processor_share),
+        guard_(environment, node.self, node.cluster, settings.simulated_processor_share),
         tasks_(environment) {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
       serve_request(environment_, channel,
@@ -92,7 +94,14 @@ class DatabaseRole final : public Role {
       standby_.describe(status);
     }
     if (primary_ && status.trouble.empty()) status.trouble = clients_->trouble();
-    if (std::string crawl = crawl_guard_.trouble(); !crawl.empty()) status.trouble = std::move(crawl);
+    if (!primary_ && status.trouble.empty() && callers_->are_stranded())
+      status.trouble = "turns away clients that do not reach the primary";
+    // Lost packets also look like late keepers, or slow storage.
+    if (std::string trouble = guard_.trouble(); !trouble.empty())
+      status.trouble =
+          status.trouble.empty() ? trouble : fmt::format("{}. It also {}", status.trouble, trouble);
+    if (std::string crawl = guard_.crawl(); !crawl.empty()) status.trouble = std::move(crawl);
+    status.handover = guard_.last_handover();
     status.recollection = watcher_.recollection();
     status.removed_nodes = watcher_.roster().removed_names();
     for (const auto& [name, forgotten_at] : watcher_.roster().forgotten) status.forgotten_nodes.insert(name);
@@ -104,6 +113,7 @@ class DatabaseRole final : public Role {
     visitor.gauge("leading", "1 on the primary, 0 on a standby", primary_ != nullptr);
     visitor.counter("takeovers_total", "Times that this node became the primary", takeovers_);
     clients_->report(visitor);
+    guard_.report(visitor);
     if (primary_) {
       primary_->report(visitor);
     } else {
@@ -169,30 +179,44 @@ class DatabaseRole final : public Role {
     }
   }
 
-  // A primary that is cut off from page stores keeps its lease, so no standby would take over by itself.
+  // Its links only raise the suspicion. It must fail the test that a successor passes, or the lead would
+  // bounce.
   void watch_reach() {
-    for (size_t misses = 0; io::sleep_for(reach_interval).ok();) {
-      misses = primary_ && !reaches_every_page(primary_->database()) ? misses + 1 : 0;
-      if (misses < misses_to_give_way) continue;
-      misses = 0;
-      // The stores may have come back for everybody while the successor was tested.
-      const auto is_needless = [this] {
-        const bool is_cut_off = primary_ && !reaches_every_page(primary_->database());
-        return !is_cut_off || !primary_;  // That test waits.
-      };
-      if (const Result<std::string> outcome = hand_over("", is_needless); outcome.ok())
-        spdlog::warn("this node reaches no copy of some pages, so {}", *outcome);
+    while (io::sleep_for(reach_interval).ok()) {
+      failed_test_of_reach_ =
+          primary_ && !reaches_every_store() &&
+          !fitness_
+               .check_reaches_pages(txn::DatabaseParts::placement_of(primary_->database()),
+                                    io::after(Election::long_question_limit))
+               .ok();
     }
   }
 
-  // Its links only raise the suspicion. It must fail the test that a successor passes, or the lead would
-  // bounce.
-  bool reaches_every_page(const Database& database) const {
-    return std::ranges::all_of(database.page_stores(), &storage::StoreStatus::is_reached) ||
-           fitness_
-               .check_reaches_pages(txn::DatabaseParts::placement_of(database),
-                                    io::after(Election::long_question_limit))
-               .ok();
+  bool reaches_every_store() const {
+    return std::ranges::all_of(primary_->database().page_stores(), &storage::StoreStatus::is_reached);
+  }
+
+  Condition condition_as_primary() {
+    const Database& database = primary_->database();
+    Condition condition = condition_of_pool(database.memory_nodes(), database.statistics().pages_to_refill);
+    condition.reaches_pages = !failed_test_of_reach_ || reaches_every_store();
+    // A session may come and go between two looks of the monitor, and a client may be refused one.
+    if (const uint64_t logins = Readings(*clients_).level("client_authentications_total");
+        std::exchange(logins_, logins) != logins)
+      last_login_ = io::now();
+    if (primary_->briefer().has_standby_with_callers())
+      condition.idle_s =
+          io::to_seconds(io::now() - std::max(last_login_, primary_->engine().monitor().last_work()));
+    return condition;
+  }
+
+  std::string stand_trial(const Condition& primary) {
+    Condition own = standby_.condition();
+    const auto idle_time =
+        std::chrono::duration_cast<io::Duration>(std::chrono::duration<double>(primary.idle_s));
+    own.has_stranded_callers =
+        primary.is_deserted() && callers_->note_deserted_primary(standby_.primary_address(), idle_time);
+    return guard_.stand_trial(own, primary);
   }
 
   // For the limit of the change feed (RP4).
@@ -242,6 +266,8 @@ class DatabaseRole final : public Role {
     clients_->lead(primary_->engine());
     watcher_.advertise(node_.self.name, primary_->database().epoch());
     ++takeovers_;
+    failed_test_of_reach_ = false;
+    guard_.note_leading({}, standbys_in(watcher_.roster()));
     spdlog::info("leading in epoch {}, after {:.3f} s", primary_->database().epoch(),
                  io::to_seconds(io::now() - start));
     changed_.notify();
@@ -267,7 +293,7 @@ class DatabaseRole final : public Role {
       if (watcher_.roster().has_pool_in(node_.self.zone))
         bookmark_.note(lineage.current(), txn::DatabaseParts::durable_end_of(database));
       primary_->heads().set_database_nodes(database_nodes());
-      crawl_guard_.set_standbys(standbys_in(watcher_.roster()));
+      guard_.note_leading(condition_as_primary(), standbys_in(watcher_.roster()));
       RETURN_IF_ERROR(primary_->heads().check());
     }
   }
@@ -309,7 +335,7 @@ class DatabaseRole final : public Role {
   void stand_by(io::TaskGroup& embedded) {
     const std::unique_ptr<Primary> closing = std::move(primary_);
     election_.note_stepping_down();
-    crawl_guard_.set_standbys({});
+    guard_.note_standing_by();
     watcher_.advertise("", Epoch{});
     embedded.cancel();
     clients_->stand_by([&] {
@@ -324,6 +350,7 @@ class DatabaseRole final : public Role {
     if (request.kind == ControlKind::take_over) {
       election_.appoint();
       RETURN_IF_ERROR(wait_until([this] { return primary_ != nullptr; }));
+      if (!request.reason.empty()) guard_.note_appointment(request);
       return fmt::format("{} leads now", node_.self.name);
     }
     if (request.kind == ControlKind::probe) {
@@ -332,7 +359,7 @@ class DatabaseRole final : public Role {
       RETURN_IF_ERROR(fitness_.check());
       return fmt::format("{} could lead", node_.self.name);
     }
-    if (request.kind == ControlKind::trial) return crawl_guard_.stand_trial();
+    if (request.kind == ControlKind::trial) return stand_trial(request.condition);
     if (request.kind == ControlKind::forget) {
       RETURN_IF_ERROR(watcher_.note_removal(request.removed));
       return fmt::format("{} has forgotten {}", node_.self.name, request.removed);
@@ -347,8 +374,7 @@ class DatabaseRole final : public Role {
   }
 
   // Makes sure that the successor is alive, and fit to lead, before any client is disturbed.
-  Result<std::string> hand_over(const std::string& successor,
-                                const std::function<bool()>& is_needless = nullptr) {
+  Result<std::string> hand_over(const std::string& successor) {
     if (successor == node_.self.name) return fmt::format("{} leads already", successor);
     Roster roster = watcher_.roster();  // It may not have seen a standby that has only just started.
     if (const Result<Roster> news = registry_.read_roster(); news.ok()) roster.merge(*news);
@@ -362,7 +388,6 @@ class DatabaseRole final : public Role {
         objections += fmt::format("; {} could not lead: {}", node.name, fit.message());
         continue;
       }
-      if (is_needless && is_needless()) return error(Code::cancelled, "there is no reason left to hand over");
       return step_down_for(node, **channel);
     }
     if (!objections.empty()) return error(Code::unavailable, "nothing was handed over{}", objections);
@@ -398,6 +423,7 @@ class DatabaseRole final : public Role {
   Registry registry_;
   Watcher watcher_;
   Election election_;
+  const std::shared_ptr<pgwire::StrandedCallers> callers_;
   const std::unique_ptr<pgwire::Server> clients_;
   const std::unique_ptr<io::ChannelServer> control_;
   const std::shared_ptr<const Witness> witness_;
@@ -411,7 +437,10 @@ class DatabaseRole final : public Role {
   uint64_t takeovers_ = 0;
   uint64_t barrier_channels_ = 0;
   io::Signal changed_;
-  CrawlGuard crawl_guard_;
+  bool failed_test_of_reach_ = false;
+  uint64_t logins_ = 0;
+  io::Instant last_login_;
+  HandoverGuard guard_;
   io::TaskGroup tasks_;
 };
 
@@ -445,9 +474,15 @@ Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, 
   RETURN_IF_ERROR(Watcher::check_format(environment.disk(), settings.directory + "/roster.json"));
   ASSIGN_OR_RETURN(auto control, io::ChannelServer::listen(environment, node.self.address, node.cluster,
                                                            memory_for_strangers_bytes));
-  ASSIGN_OR_RETURN(
-      auto clients,
-      pgwire::Server::start(environment, with_decoy_secret(settings.clients, environment.credentials())));
+  pgwire::ServerOptions options = with_decoy_secret(settings.clients, environment.credentials());
+  options.stranded_callers = std::make_shared<pgwire::StrandedCallers>(
+      [&environment, cluster = node.cluster](const io::Address& primary,
+                                             const std::string& user) -> Result<std::string> {
+        ASSIGN_OR_RETURN(const auto channel, open_control(environment, cluster, primary));
+        return send_request(*channel, {.kind = ControlKind::find_verifier, .user = user},
+                            io::after(time_to_answer));
+      });
+  ASSIGN_OR_RETURN(auto clients, pgwire::Server::start(environment, options));
   ASSIGN_OR_RETURN(std::string former_seals,
                    load_former_seals(environment.disk(), settings.directory, node.cluster));
   ASSIGN_OR_RETURN(auto read_port, open_read_port(environment, node, settings));
@@ -456,7 +491,8 @@ Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, 
       of_this_start.adopts_users,
       io::ask_for_confirmation(environment.disk(), settings.directory, adoption_flag, settings.adopts_users));
   return std::make_unique<DatabaseRole>(environment, node, of_this_start, std::move(clients),
-                                        std::move(control), std::move(former_seals), std::move(read_port));
+                                        std::move(control), std::move(former_seals), std::move(read_port),
+                                        options.stranded_callers);
 }
 
 }  // namespace spillway::cluster

@@ -9,6 +9,7 @@
 #include "log/protocol/timing.h"
 #include "sql/activity/monitor.h"
 #include "sql/repair/repairs.h"
+#include "sql/users/accounts.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
@@ -111,6 +112,8 @@ void Primary::run_while_leading(absl::FunctionRef<void()> job) {
 
 Result<std::string> Primary::execute(const ControlRequest& request) {
   if (request.kind == ControlKind::brief) return briefer_.brief(request.standby);
+  if (request.kind == ControlKind::find_verifier)
+    return sql::find_verifier(*database_, engine_->seal(), request.user);
   if (request.kind == ControlKind::give_order) return to_answer(orders_->give(request.order));
   if (request.kind == ControlKind::abort_order) return to_answer(orders_->abort(request.order.id));
   if (request.kind == ControlKind::show_order) return to_answer(orders_->find(request.order.id));

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/node/handover_guard.h"
+
 namespace spillway::cluster {
 namespace {
 
@@ -20,12 +22,14 @@ constexpr io::Duration patience_with_cold = 5s;
 }  // namespace
 
 Standby::Standby(io::Environment& environment, const NodeSettings& node, const txn::FollowerOptions& options,
-                 Watcher& watcher, PoolBookmark& bookmark, std::unique_ptr<ReadPort> read_port)
+                 Watcher& watcher, PoolBookmark& bookmark, const pgwire::StrandedCallers& callers,
+                 std::unique_ptr<ReadPort> read_port)
     : environment_(environment),
       node_(node),
       options_(options),
       watcher_(watcher),
       bookmark_(bookmark),
+      callers_(callers),
       read_port_(std::move(read_port)) {
   if (read_port_) options_.serve_reads = [this](txn::ReadReplica& replica) { read_port_->serve(replica); };
 }
@@ -68,11 +72,11 @@ Result<txn::Briefing> Standby::ask_any_node() {
   std::vector<NodeRecord> nodes = watcher_.roster().nodes(NodeKind::database);
   std::erase_if(nodes, [this](const NodeRecord& node) { return node.address == node_.self.address; });
   const std::optional<Claim> claim = watcher_.claim();
-  const std::string likely = claim && !claim->holder.empty() ? claim->holder : primary_;
+  const std::string likely = claim && !claim->holder.empty() ? claim->holder : primary_.name;
   std::ranges::rotate(nodes, std::ranges::find(nodes, likely, &NodeRecord::name));
   for (const NodeRecord& node : nodes) {
     if (Result<txn::Briefing> briefing = ask(node); briefing.ok()) {
-      primary_ = node.name;
+      primary_ = node;
       if (read_port_) read_port_->set_primary(node.address);
       return briefing;
     }
@@ -84,6 +88,7 @@ Result<txn::Briefing> Standby::ask(const NodeRecord& node) {
   const StandbyReport report{.name = node_.self.name,
                              .zone = node_.self.zone,
                              .is_warm = is_warm(),
+                             .turns_callers_away = callers_.keep_coming(),
                              .wants_opening = follower_ == nullptr,
                              .wants_heat = seen_.wanted_heat.has_value(),
                              .heat_from = seen_.wanted_heat.value_or(0),
@@ -137,6 +142,12 @@ void Standby::give_up(const Status& reason) {
 
 std::string Standby::why_cold() const {
   return follower_ != nullptr ? seen_.why_cold : "it has yet to begin following the log";
+}
+
+Condition Standby::condition() const {
+  Condition condition = condition_of_pool(seen_.memory_nodes, seen_.pool.pages_to_refill);
+  condition.is_warm = is_warm();
+  return condition;
 }
 
 void Standby::describe(NodeStatus& status) const {

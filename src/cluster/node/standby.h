@@ -10,6 +10,7 @@
 #include "cluster/node/role.h"
 #include "cluster/reads/read_port.h"
 #include "cluster/registry/watcher.h"
+#include "pgwire/login/stranded_callers.h"
 #include "txn/api/follower.h"
 
 namespace spillway::cluster {
@@ -17,7 +18,7 @@ namespace spillway::cluster {
 class Standby {
  public:
   Standby(io::Environment& environment, const NodeSettings& node, const txn::FollowerOptions& options,
-          Watcher& watcher, PoolBookmark& bookmark,
+          Watcher& watcher, PoolBookmark& bookmark, const pgwire::StrandedCallers& callers,
           std::unique_ptr<ReadPort> read_port);  // It may be null.
 
   // Returns when it is cancelled. The follower goes on reading the log.
@@ -31,10 +32,12 @@ class Standby {
 
   // As of the last briefing that had one. It may be null.
   const storage::SharedPlacement& placement() const { return placement_; }
+  const io::Address& primary_address() const { return primary_.address; }  // Likewise of the last briefing.
   bool is_warm() const { return follower_ != nullptr && seen_.why_cold.empty(); }
   // Whether another standby should have the first turn at a takeover.
   bool is_colder_than_a_rival() const { return has_warm_rival_ && !is_warm(); }
-  // Neither suspends.
+  // None of these suspends.
+  Condition condition() const;
   void describe(NodeStatus& status) const;
   void report(MetricsVisitor& visitor) const;
 
@@ -51,6 +54,7 @@ class Standby {
   txn::FollowerOptions options_;
   Watcher& watcher_;
   PoolBookmark& bookmark_;
+  const pgwire::StrandedCallers& callers_;
 
   const std::unique_ptr<ReadPort> read_port_;
   std::unique_ptr<txn::Follower> follower_;
@@ -58,7 +62,7 @@ class Standby {
   log::TimelinePoint briefed_durable_;
   log::TimelineId timeline_{};
   txn::FollowerStatus seen_;  // Just before the last question.
-  std::string primary_;       // The node that answered last.
+  NodeRecord primary_;        // The node that answered last.
   io::Instant briefed_at_ = io::now();
   io::Instant warm_at_ = io::now();  // Or when it became a standby.
   bool has_warm_rival_ = false;

@@ -223,6 +223,7 @@ Status explain(Verdict verdict, const Greeting& caller) {
 
 Status request(Environment& environment, std::unique_ptr<Socket>& socket, const Address& called,
                ClusterId cluster, Service service, Deadline deadline, bool& has_verdict) {
+  socket->resend_early();
   Greetings greetings{.caller = make_greeting(environment, cluster, service, called)};
   if (const auto& keyring = environment.credentials().keyring)
     greetings.caller.ticket = ticket_for(*keyring, greetings.caller, called);
@@ -285,6 +286,7 @@ Result<Caller> grant_service(Environment& environment, std::unique_ptr<Socket>& 
                              const Address& listening, ClusterId cluster,
                              absl::FunctionRef<bool(Service)> is_offered,
                              absl::FunctionRef<void(bool has_ticket)> on_greeting, Deadline deadline) {
+  socket->resend_early();
   Greetings greetings{.server = make_greeting(environment, cluster, Service{}, listening)};
   ASSIGN_OR_RETURN(greetings.caller,
                    exchange_greetings(environment.credentials(), *socket, greetings.server, deadline));

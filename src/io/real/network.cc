@@ -18,6 +18,7 @@
 #include "io/real/multishot.h"
 #include "io/real/resolver.h"
 #include "io/real/ring.h"
+#include "io/real/segment_counter.h"
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 
@@ -34,6 +35,8 @@ constexpr int longest_backoff_option = 44;
 constexpr int short_backoff_ms = 1000;
 constexpr int usual_backoff_ms = 120'000;
 constexpr int most_keepalive_probes = 127;
+// TCP_RTO_MIN_US, of Linux 6.15 too. The kernel keeps its delay of acknowledgements below that.
+constexpr int least_resend_time_option = 45;
 
 Status socket_error(int code, std::string_view action, const Address& address) {
   if (code == ECANCELED) {
@@ -45,6 +48,14 @@ Status socket_error(int code, std::string_view action, const Address& address) {
 
 void set_option(const Descriptor& socket, int level, int option, int value) {
   setsockopt(socket.number(), level, option, &value, sizeof value);
+}
+
+// It refuses less than two of its ticks, which may take 10 ms each.
+bool set_early_resends(const Descriptor& socket) {
+  return std::ranges::any_of(std::array{5'000, 20'000}, [&](int microseconds) {
+    return setsockopt(socket.number(), IPPROTO_TCP, least_resend_time_option, &microseconds,
+                      sizeof microseconds) == 0;
+  });
 }
 
 // These add up to silence_limit. The kernel probes only while nothing that we sent is outstanding.
@@ -82,10 +93,13 @@ void note_received() {
 
 class TcpSocket final : public Socket {
  public:
-  TcpSocket(Descriptor socket, Address peer) : socket_(std::move(socket)), peer_(std::move(peer)) {
+  TcpSocket(Descriptor socket, Address peer, std::shared_ptr<SegmentCounter> counter = nullptr)
+      : socket_(std::move(socket)), peer_(std::move(peer)), counter_(std::move(counter)) {
     set_connection_options(socket_);
+    if (counter_) counter_->add(socket_, peer_);
   }
   ~TcpSocket() override {
+    if (counter_) counter_->remove(socket_);
     if (multishot_ != nullptr) multishot_->abandon(std::move(socket_));
   }
 
@@ -155,6 +169,8 @@ class TcpSocket final : public Socket {
     set_option(socket_, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0);
   }
 
+  void resend_early() override { set_early_resends(socket_); }
+
   Address peer() const override { return peer_; }
 
  private:
@@ -218,6 +234,7 @@ class TcpSocket final : public Socket {
   mutable std::atomic<bool> has_short_backoff_ = false;
   std::shared_ptr<MultishotReceive> multishot_;
   const Address peer_;
+  const std::shared_ptr<SegmentCounter> counter_;  // Null unless this end has made the connection.
 };
 
 class TcpListener : public Listener {
@@ -324,7 +341,7 @@ class TcpNetwork final : public Network {
       return connect_to_another_zone(address, deadline);
     }
     ASSIGN_OR_RETURN(Descriptor socket, open_connection(address, deadline));
-    return std::make_unique<TcpSocket>(std::move(socket), address);
+    return std::make_unique<TcpSocket>(std::move(socket), address, segments_);
   }
 
   Result<Address> look_up(const Address& address, Deadline deadline) override {
@@ -335,6 +352,8 @@ class TcpNetwork final : public Network {
   }
 
   std::string trouble_with_names() const override { return resolver_.trouble(); }
+  std::map<Address, SegmentCounts> take_segment_counts() override { return segments_->take(); }
+  bool can_resend_early() const override { return can_resend_early_; }
 
  private:
   Result<std::unique_ptr<Listener>> open_port(const Address& address, bool is_shared) {
@@ -378,7 +397,8 @@ class TcpNetwork final : public Network {
     delay_lines_.spawn(
         [this, address, near_end = Descriptor(pair[0]), far_end = std::move(far_end)]() mutable {
           TcpSocket near(std::move(near_end), address);
-          TcpSocket far(std::move(far_end), address);
+          TcpSocket far(std::move(far_end), address, segments_);
+          far.resend_early();  // It stands for the caller's own socket.
           run_delay_line(workers_, near, far, distance_.round_trip / 2);
         });
     return std::make_unique<TcpSocket>(Descriptor(pair[1]), address);
@@ -387,6 +407,9 @@ class TcpNetwork final : public Network {
   WorkerSet& workers_;
   const ZoneDistance distance_;
   Resolver resolver_;
+  const std::shared_ptr<SegmentCounter> segments_ = std::make_shared<SegmentCounter>();
+  const bool can_resend_early_ =
+      set_early_resends(Descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)));
   TaskGroup delay_lines_;
 };
 

@@ -2,7 +2,6 @@
 
 #include "pgwire/login/scram.h"
 #include "pgwire/wire/failures.h"
-#include "sql/activity/activity.h"
 #include "sql/users/accounts.h"
 
 namespace spillway::pgwire {
@@ -28,9 +27,7 @@ bool is_random_key(std::string_view password) {
 }
 
 std::optional<sql::PasswordVerifier> valid_password_of(const std::optional<sql::Role>& role) {
-  if (!role || (role->valid_until && *role->valid_until < sql::timestamp_of(io::wall_time())))
-    return std::nullopt;
-  return sql::PasswordVerifier::parse(role->password);
+  return role ? sql::PasswordVerifier::parse(sql::valid_verifier_of(*role)) : std::nullopt;
 }
 
 }  // namespace
@@ -55,8 +52,7 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
     return failure(sqlstate::invalid_authorization_specification,
                    "this server has no password, so it lets in no client of another machine");
   }
-  const bool demands_tls = !allows_plain_text_ && (leg != nullptr || !listens_on_loopback_);
-  if (demands_tls && link.is_exposed()) {
+  if (demands_tls(link) && link.is_exposed()) {
     if (wrong_passwords_.take(link.socket().peer().host, name)) {
       return failure(sqlstate::invalid_password,
                      R"(password authentication failed for user "{}" over TLS, and this server requires TLS)",
@@ -91,7 +87,7 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
                    "too many wrong passwords from this address; try again later");
   if (!signature.ok()) {
     // Only after its turn, or a guesser could learn the outcome sooner on another connection (GL1).
-    if (demands_tls) wrong_passwords_.add(link.socket().peer().host, name);
+    if (demands_tls(link)) wrong_passwords_.add(link.socket().peer().host, name);
     return failure(sqlstate::invalid_password, R"(password authentication failed for user "{}")", name);
   }
   link.replies().authentication(Authentication::sasl_final, *signature);
@@ -101,6 +97,24 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
   engine.upgrade_roles();
   user = is_administrator ? sql::User{name, sql::Access::administrator} : engine.user_of(**stored);
   return nullptr;
+}
+
+void Authenticator::question_stranded_caller(Link& link, const std::string& name, StrandedCallers& callers,
+                                             io::Deadline deadline) {
+  const std::string host = link.socket().peer().host;
+  if (!administrator_password_ || (demands_tls(link) && link.is_exposed()) || !callers.note_caller(host, name)) return;
+  const Result<std::string> stored = callers.find_verifier(name);  // Also for the administrator (A2).
+  if (!stored.ok()) return;
+  const std::optional<sql::PasswordVerifier> password =
+      name == sql::administrator_name ? administrator_password_ : sql::PasswordVerifier::parse(*stored);
+  const Status proof = demand_proof(link, name, password ? *password : decoy_for(name), deadline).status();
+  if (!proof.ok() && !proof.is(Code::not_permitted)) return callers.note_no_answer(host, name);
+  // A guesser could tell a right password by the lead's moving.
+  if (guesses_.await_turn(host, name, proof.ok()) && proof.ok()) callers.note_proof();
+}
+
+bool Authenticator::demands_tls(const Link& link) const {
+  return !allows_plain_text_ && (link.gateway_leg() != nullptr || !listens_on_loopback_);
 }
 
 // Its salt is the same at each attempt, and no key hashes to its stored key of zeros.

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <memory>
 #include <string>
 
 #include "base/units.h"
@@ -10,9 +11,13 @@
 
 namespace spillway::pgwire {
 
+class StrandedCallers;
+
 struct ServerOptions {
   io::Address listen;
   std::string reason_when_closed = "this node is a standby";
+  std::shared_ptr<StrandedCallers>
+      stranded_callers;  // Hears of those who call while it is closed. May be null.
 
   // Of the administrator, "spillway". Without one, everyone is let in as an administrator, and the
   // server refuses to listen beyond loopback.

@@ -215,6 +215,12 @@ io::Duration Activity::active_for(io::Instant now) const {
   return elapsed(state_began_, now);
 }
 
+io::Instant Activity::last_work(io::Instant now) const {
+  const bool is_running =
+      state_.load(std::memory_order_acquire) == ActivityState::active && transaction_began();
+  return is_running ? now : state_began_.load(std::memory_order_relaxed);
+}
+
 std::optional<io::Instant> Activity::transaction_began() const {
   const io::Instant began = transaction_began_.load(std::memory_order_relaxed);
   return began == io::Instant::max() ? std::nullopt : std::optional(began);

@@ -126,6 +126,8 @@ class Activity {
   // Zero unless a statement is running.
   io::Duration active_for(io::Instant now) const;
   std::optional<io::Instant> transaction_began() const;
+  // When it last began or ended a statement, or `now` while one runs. A stream of changes is no such work.
+  io::Instant last_work(io::Instant now) const;
   LockReport locks() const;
   // Their backend ids. Zero stands for work of the database's own.
   std::vector<int32_t> blockers() const;

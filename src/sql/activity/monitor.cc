@@ -89,6 +89,8 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings, std::vector<int32_t>& l
     const double transaction_s = io::to_seconds(now - session.transaction_began().value_or(now));
     findings.oldest_transaction_s = std::max(findings.oldest_transaction_s, transaction_s);
     if (transaction_s >= io::to_seconds(interval)) lingering.push_back(session.backend_id());
+    if (session.peer() != nullptr && session.last_work(now) > last_work())
+      last_work_ = session.last_work(now);
     const io::Duration active_for = session.active_for(now);
     if (active_for >= interval || session.is_terminated()) session.end_if_abandoned();
     if (active_for < shortest_wait) return;

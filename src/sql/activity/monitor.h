@@ -7,6 +7,7 @@
 //   AM2. Its findings name no user and no statement, since they are served without a login. The log does.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -33,6 +34,8 @@ class ActivityMonitor {
   ActivityMonitor(io::Environment& environment, ActivityRegistry& sessions, Catalog& catalog);
 
   LockFindings findings() const;
+  // Of any session with a client, as far as its looks have shown.
+  io::Instant last_work() const { return last_work_; }
   void report(MetricsVisitor& visitor) const;
 
  private:
@@ -61,6 +64,7 @@ class ActivityMonitor {
   SlowLog log_;  // Its own, so that slow statements cannot crowd out their cause.
   ClientProber prober_{sessions_, log_};
   io::Instant last_look_;
+  std::atomic<io::Instant> last_work_ = io::now();
   Counter idle_blockers_;
   mutable std::mutex mutex_;
   LockFindings findings_;

@@ -31,6 +31,15 @@ Result<std::optional<Role>> find_account(Database& database, const Seal& seal, s
   return decode_account(name, row);
 }
 
+std::string valid_verifier_of(const Role& role) {
+  return role.valid_until && *role.valid_until < timestamp_of(io::wall_time()) ? "" : role.password;
+}
+
+Result<std::string> find_verifier(Database& database, const Seal& seal, std::string_view name) {
+  ASSIGN_OR_RETURN(const std::optional<Role> role, find_account(database, seal, name));
+  return role && role->can_log_in ? valid_verifier_of(*role) : "";
+}
+
 bool ends_sessions(const Role& before, const Role& after) {
   return (before.can_log_in && !after.can_log_in) || (before.is_superuser && !after.is_superuser) ||
          (before.is_direct_member_of(predefined_role::write_all_data) &&

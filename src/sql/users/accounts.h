@@ -19,6 +19,10 @@ class SessionState;
 // For a login, in a transaction of its own, which sees every commit that has its place in the log. The answer
 // is confirmed (R5, R6).
 Result<std::optional<Role>> find_account(Database& database, const Seal& seal, std::string_view name);
+// The role's password, as a PasswordVerifier's text. Empty if it has none, or that has expired.
+std::string valid_verifier_of(const Role& role);
+// The same for a standby, which knows no roles. Also empty if there is no such role, or it may not log in.
+Result<std::string> find_verifier(Database& database, const Seal& seal, std::string_view name);
 // Whether a role's open sessions must end with this change of it.
 bool ends_sessions(const Role& before, const Role& after);
 // On a standby: the user whose sessions must end because of this change, if any.
