@@ -1,6 +1,7 @@
 #include "memory/health_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace spillway::memory {
 namespace {
@@ -15,30 +16,47 @@ constexpr io::Duration second_look = 2ms;
 constexpr io::Duration slow_margin = 6ms;
 constexpr int typical_multiple = 3;
 constexpr int smoothing = 16;
+// With the second look, that is the slow margin.
+constexpr io::Duration shortest_stall = slow_margin - second_look;
+constexpr double memory_of_stalls_s = 2;
+constexpr double share_of_a_stutter = 0.08;
+// A node that is left out gets only pings, which meet less of each stall.
+constexpr double share_that_ends_a_stutter = 0.03;
 
 }  // namespace
 
 void HealthMonitor::on_reply(io::Duration round_trip) {
   // The answers that piled up during one freeze say little about the next ones.
   round_trip_ += (std::min(round_trip, max_patience) - round_trip_) / smoothing;
+  // Neither does one long stall.
+  if (std::exchange(stall_, {}).is_confirmed)
+    stalled_share_ += io::to_seconds(std::min(round_trip, min_patience)) / memory_of_stalls_s;
 }
 
 void HealthMonitor::judge(io::Instant now, std::optional<io::Instant> oldest_request,
-                          io::Duration typical_round_trip) {
+                          io::Duration typical_round_trip, double typical_stalled_share) {
   const io::Duration usual = typical_multiple * typical_round_trip;
   is_slow_ = round_trip_ > usual + (is_slow_ ? slow_margin / 2 : slow_margin);
+  stalled_share_ *=
+      std::max(0.0, 1 - io::to_seconds(now - std::exchange(judged_at_, now)) / memory_of_stalls_s);
+  stutters_ = stalled_share_ > typical_multiple * typical_stalled_share +
+                                   (stutters_ ? share_that_ends_a_stutter : share_of_a_stutter);
 
-  const io::Duration patience = std::min(usual + min_patience, max_patience);
-  const io::Deadline due = oldest_request ? *oldest_request + patience : io::no_deadline;
+  const auto due_after = [&](io::Duration patience) {
+    return oldest_request ? *oldest_request + patience : io::no_deadline;
+  };
+  overdue_.look(now, due_after(std::min(usual + min_patience, max_patience)));
+  stall_.look(now, due_after(usual + shortest_stall));
+}
+
+void HealthMonitor::Lateness::look(io::Instant now, io::Deadline due) {
   if (now < due) {
-    is_overdue_ = false;
-    noticed_at_.reset();
-    next_judgement_ = due;
+    *this = {.next_look = due};
     return;
   }
-  if (!noticed_at_) noticed_at_ = now;
-  is_overdue_ = now >= *noticed_at_ + second_look;
-  next_judgement_ = is_overdue_ ? io::no_deadline : *noticed_at_ + second_look;
+  if (!noticed_at) noticed_at = now;
+  is_confirmed = now >= *noticed_at + second_look;
+  next_look = is_confirmed ? io::no_deadline : *noticed_at + second_look;
 }
 
 }  // namespace spillway::memory

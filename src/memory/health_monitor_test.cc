@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+#include <vector>
+
 namespace spillway::memory {
 namespace {
 
@@ -34,6 +37,36 @@ TEST(HealthMonitor, AStallOfOurOwnIsNotBlamedOnTheNode) {
   monitor.on_reply(500ms);
   monitor.judge(start + 503ms, std::nullopt, 200us);
   EXPECT_FALSE(monitor.is_late());
+}
+
+// A request goes out each millisecond, and the node stands still at the start of each period.
+HealthMonitor after_stalls(io::Duration stall, io::Duration period, double typical_share = 0,
+                           io::Duration time = 5s) {
+  HealthMonitor monitor;
+  std::vector<io::Instant> unanswered;
+  for (io::Duration now{}; now < time; now += 1ms) {
+    unanswered.push_back(start + now);
+    if (now % period >= stall) {
+      for (const io::Instant made_at : std::exchange(unanswered, {})) monitor.on_reply(start + now - made_at);
+    }
+    monitor.judge(start + now, unanswered.empty() ? std::nullopt : std::optional(unanswered.front()), 200us,
+                  typical_share);
+  }
+  return monitor;
+}
+
+TEST(HealthMonitor, ANodeThatKeepsStallingIsLateAlthoughItsMeanIsGood) {
+  for (const auto& [stall, period] : {std::pair(15ms, 100ms), std::pair(15ms, 30ms)}) {
+    const HealthMonitor monitor = after_stalls(stall, period);
+    EXPECT_LT(monitor.round_trip(), 6ms);
+    EXPECT_TRUE(monitor.is_slow());
+  }
+}
+
+TEST(HealthMonitor, ButNotForShortOrRareStallsOrOnesThatAllNodesHave) {
+  EXPECT_FALSE(after_stalls(4ms, 10ms).is_slow());
+  EXPECT_FALSE(after_stalls(900ms, 2500ms).is_slow());
+  EXPECT_FALSE(after_stalls(15ms, 100ms, /*typical_share=*/0.1).is_slow());
 }
 
 TEST(HealthMonitor, ANodeFarSlowerThanTheRestIsLateUntilItIsFastAgain) {

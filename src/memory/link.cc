@@ -235,7 +235,8 @@ void Link::write_requests(io::Channel& channel) {
 
 void Link::judge_health(io::Instant now) {
   const auto oldest = unanswered_.empty() ? std::nullopt : std::optional(unanswered_.front().made_at);
-  monitor_.judge(now, oldest, context_.typical_round_trip);
+  monitor_.judge(now, oldest, context_.typical_round_trip, context_.typical_stalled_share);
+  stalled_share_.store(monitor_.stalled_share(), std::memory_order_relaxed);
   if (monitor_.is_late() && !late_since_) late_since_ = now;
   if (!monitor_.is_late() && late_since_) {
     penalties_ += FlapDamper::penalty_for_lateness(now - *late_since_);

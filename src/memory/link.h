@@ -36,6 +36,7 @@ struct LinkContext {
   const Tenure tenure;
 
   std::atomic<io::Duration> typical_round_trip{};
+  std::atomic<double> typical_stalled_share = 0;
   // A link sends at most once in this time, because a message costs far more than its bytes.
   std::atomic<io::Duration> send_interval{};
   // These two are for a guest (guest_throttle.h).
@@ -84,6 +85,7 @@ class Link {
   std::optional<io::Address> address() const;
   Occupancy occupancy() const { return {held_pages_, capacity_pages_, touched_slots_, is_leaving_}; }
   io::Duration round_trip() const { return round_trip_; }
+  double stalled_share() const { return stalled_share_; }
   size_t backlog_bytes() const { return outbox_.backlog_bytes(); }
 
  private:
@@ -129,6 +131,7 @@ class Link {
   std::atomic<uint64_t> touched_slots_ = 0;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<io::Duration> round_trip_{};
+  std::atomic<double> stalled_share_ = 0;
 
   // Only for the link's own tasks.
   std::optional<Incarnation> incarnation_;

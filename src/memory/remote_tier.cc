@@ -228,10 +228,14 @@ void RemoteTier::watch_owner(std::function<Lsn()> end_of_log) {
 
 void RemoteTier::pace_links() {
   std::vector<io::Duration> round_trips;
+  std::vector<double> stalled_shares;
   for (const auto& link : links_) {
-    if (link->health() != Health::down) round_trips.push_back(link->round_trip());
+    if (link->health() == Health::down) continue;
+    round_trips.push_back(link->round_trip());
+    stalled_shares.push_back(link->stalled_share());
   }
   if (round_trips.empty()) return;
+  context_.typical_stalled_share = lower_median(std::move(stalled_shares));
   const io::Duration median = lower_median(round_trips);
   context_.typical_round_trip = median;
   context_.send_interval = send_interval_for(median, round_trips.size());

@@ -8,6 +8,7 @@
 #include "pool/local/pool_state.h"
 #include "pool/misses/blind_writes.h"
 #include "pool/misses/loader.h"
+#include "pool/misses/other_pool_reader.h"
 #include "pool/misses/receiver.h"
 #include "pool/refill/refill.h"
 #include "pool/standby/internals.h"
@@ -60,6 +61,14 @@ struct BufferPool::Parts {
                                                                   memory::Seating(), memory::Tenure::guest)),
         loader(environment, parts_for_misses(), screen),
         receiver(environment, parts_for_misses(), screen, loader),
+        other_pool(
+            shared, screen, loader,
+            [&environment, cluster = options.cluster, epoch = options.epoch,
+             lineage = options.lineage](memory::Listener& listener) {
+              return std::make_unique<memory::RemoteTier>(environment, cluster, epoch, lineage, listener,
+                                                          memory::Seating(), memory::Tenure::guest);
+            },
+            [this] { return !refill.is_balanced(); }),
         remote(environment, options.cluster, options.epoch, options.lineage, receiver, state->seating),
         trimmer(environment, options.directory, *state, forwarder, remote, counters),
         refill({environment, shared, forwarder, options.cluster, options.refill_pages_per_second,
@@ -78,6 +87,7 @@ struct BufferPool::Parts {
     receiver.stop();
     loader.stop();
     remote.stop();
+    other_pool.stop();
     if (primarys_nodes) primarys_nodes->stop();
     if (standbys_fetches) {
       receiver.stop();  // The links may have given it more to do.
@@ -99,7 +109,8 @@ struct BufferPool::Parts {
             shared.storage,
             counters,
             standbys_fetches.get(),
-            standbys_fetches ? nullptr : &bypass};
+            standbys_fetches ? nullptr : &bypass,
+            standbys_fetches ? nullptr : &other_pool};
   }
 
   const uint64_t cache_bytes;
@@ -126,6 +137,7 @@ struct BufferPool::Parts {
   const std::unique_ptr<memory::RemoteTier> primarys_nodes;
   Loader loader;
   Receiver receiver;
+  OtherPoolReader other_pool;
   memory::RemoteTier remote;
   DirectoryTrimmer trimmer;
   Refill refill;
@@ -324,6 +336,7 @@ void BufferPool::set_primarys_nodes(const std::vector<memory::Member>& members) 
 
 void BufferPool::set_other_pool(const std::vector<memory::Member>& members) {
   parts_->refill.other_pool().set_members(members);
+  if (!parts_->standbys_fetches) parts_->other_pool.set_members(members);
 }
 
 std::vector<memory::MemberStatus> BufferPool::memory_nodes() const { return parts_->remote.members(); }
@@ -390,6 +403,9 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("storage_reads_total", "Misses read from storage", counters.storage_reads);
   count("raced_reads_total", "Fetches from a late memory node that were raced against storage",
         counters.raced_reads);
+  visitor.counter("other_pool_reads_total",
+                  "Misses that a standby's memory nodes served, in place of storage",
+                  parts_->other_pool.reads());
   count("repeated_reads_total", "Misses of pages that left before their transaction committed",
         counters.repeated_reads);
   count("blind_writes_total", "Changes to leaves that were logged without fetching them",

@@ -7,6 +7,7 @@ import signal
 import string
 import subprocess
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
@@ -40,6 +41,22 @@ def signalled(nodes, first, last):
 
 def frozen(*nodes):
     return signalled(nodes, signal.SIGSTOP, signal.SIGCONT)
+
+
+@contextmanager
+def stuttering(node, running_s, stopped_s):
+    def stutter():
+        while not stopping.wait(running_s):
+            with frozen(node):
+                time.sleep(stopped_s)
+
+    stopping = threading.Event()
+    with ThreadPoolExecutor() as thread:
+        thread.submit(stutter)
+        try:
+            yield
+        finally:
+            stopping.set()
 
 
 @contextmanager

@@ -55,6 +55,10 @@ def refills(seen):
     return [at_least("misses served by memory nodes at the end, %", _remote_percent(seen, last - 3, last), 90)]
 
 
+def spares_storage(seen):
+    return [at_least("misses served by memory nodes meanwhile, %", _remote_percent(seen, 0, 12), 98)]
+
+
 def is_warm_again(seen):
     return [at_least("misses served by memory nodes from 4 s on, %", _remote_percent(seen, 4, 7), 90)]
 
@@ -180,6 +184,10 @@ SCENARIOS = {
     "primary-killed": Scenario(lambda _, primary: faults.killed(primary), 12, 15, [fails_over], deposes=True),
     "primary-frozen": Scenario(lambda _, primary: faults.frozen(primary), 20, 23, [fails_over], deposes=True),
     "primary-cut-off": Scenario(lambda rig, primary: faults.cut_off(rig, primary), 12, 15, [fails_over], deposes=True),
+    "three-memory-killed": Scenario(lambda rig, primary: faults.killed(*_pool_of(rig, primary)[:3]), 12, 15,
+                                    [*_UNNOTICED, spares_storage, p99_recovers], shape=_TWO_POOLS),
+    "memory-stutters": Scenario(lambda rig, primary: faults.stuttering(_pool_of(rig, primary)[0], running_s=0.015, stopped_s=0.015), 15, 17,
+                                [*_UNNOTICED, spares_storage, p99_recovers], shape=_TWO_POOLS),
     "pool-killed": Scenario(lambda rig, primary: faults.killed(*_pool_of(rig, primary)), **_HANDS_OVER),
     "pool-cut-off": Scenario(lambda rig, primary: faults.cut_off(rig, *_pool_of(rig, primary)), **_HANDS_OVER),
     "primary-hidden-from-clients": Scenario(_hidden_from_clients, **_HANDS_OVER),

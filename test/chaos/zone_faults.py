@@ -1,13 +1,11 @@
 """Faults of whole zones, beside a standby that follows the log into a pool of its own (docs/internals/standby.md).
 
 They are drawn only for a cluster that has zones."""
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from .crossed_faults import within
-from .faults import cut_off, frozen, killed
+from .faults import cut_off, frozen, killed, stuttering
 from .operator_faults import OperatorFaults
 
 
@@ -51,21 +49,12 @@ class ZoneFaults(OperatorFaults):
     @contextmanager
     def let_the_primary_crawl(self):
         """It runs a tenth of the time. Whether it hands over is only noted: on a busy machine the standby may crawl too."""
-        def stutter():
-            while not stopping.wait(0.01):
-                with frozen(primary):
-                    time.sleep(0.09)
-
         self._await_a_warm_standby()
-        primary, stopping, start = self._primary(), threading.Event(), time.monotonic()
-        with ThreadPoolExecutor() as thread:
-            thread.submit(stutter)
-            try:
-                is_replaced = within(15, lambda: self._rig.leader() not in (primary, None), pause_s=0.2)
-                self._note(f"{'replaced' if is_replaced else 'still there'} after {time.monotonic() - start:.1f} s")
-                yield
-            finally:
-                stopping.set()
+        primary, start = self._primary(), time.monotonic()
+        with stuttering(primary, running_s=0.01, stopped_s=0.09):
+            is_replaced = within(15, lambda: self._rig.leader() not in (primary, None), pause_s=0.2)
+            self._note(f"{'replaced' if is_replaced else 'still there'} after {time.monotonic() - start:.1f} s")
+            yield
 
     def _await_a_warm_standby(self):
         if not within(120, lambda: any(node.get("warm") for node in self._status().get("nodes", [])), pause_s=0.2):

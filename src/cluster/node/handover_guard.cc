@@ -158,8 +158,7 @@ void HandoverGuard::hold_round(double processor_share) {
 // They stand trial one at a time, since they may share a machine.
 std::optional<HandoverGuard::Challenge> HandoverGuard::find_challenger(const Condition& own,
                                                                        std::vector<NodeRecord> standbys) {
-  std::ranges::partition(standbys,
-                                [&](const NodeRecord& node) { return node.name == challenger_.name; });
+  std::ranges::partition(standbys, [&](const NodeRecord& node) { return node.name == challenger_.name; });
   for (const NodeRecord& node : standbys) {
     const Result<std::string> answer =
         ask(node, {.kind = ControlKind::trial, .condition = own}, trial_time_limit);

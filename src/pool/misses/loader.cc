@@ -6,6 +6,7 @@
 #include "base/preload.h"
 #include "io/tasks/priority.h"
 #include "page/apply.h"
+#include "pool/misses/other_pool_reader.h"
 #include "pool/misses/recent_redo.h"
 
 namespace spillway::pool {
@@ -58,6 +59,7 @@ Loader::Loader(io::Environment& environment, const Parts& parts, const Screen& s
       screen_(screen),
       standbys_fetches_(parts.standbys_fetches),
       bypass_(parts.bypass),
+      other_pool_(parts.other_pool),
       demands_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
       background_reads_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
       unknown_reads_ahead_(environment, max_background_learners,
@@ -357,6 +359,16 @@ void Loader::hasten_fetch(Entry& entry, const PageFetch& fetch) {
 void Loader::ask_storage(PageId id, Entry& entry) {
   entry.residence.set_storage_asked();
   deciding_reads_.supersede(id);
+  if (other_pool_ == nullptr || !other_pool_->try_fetch(id, entry)) queue_for_storage(id, entry);
+}
+
+void Loader::go_on_to_storage(PageId id) {
+  Entry& entry = directory_[id];
+  const std::lock_guard lock(entry.latch);
+  if (entry.residence.is_storage_asked()) queue_for_storage(id, entry);
+}
+
+void Loader::queue_for_storage(PageId id, Entry& entry) {
   (entry.residence.purpose() == Purpose::demand ? demands_ : background_reads_).push(id);
 }
 

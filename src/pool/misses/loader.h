@@ -1,4 +1,4 @@
-// Loader brings pages in: from their holders, and from storage when that fails or is late. Any
+// Loader brings pages in: from their holders, and from the other pool or storage when that fails or is late. Any
 // task may call it.
 //   L1. A page has one fetch at a time, which all who miss it share.
 //   L2. A fetch is a mark in the page's entry and nothing more. Whichever copy arrives first, from
@@ -37,6 +37,8 @@
 
 namespace spillway::pool {
 
+class OtherPoolReader;
+
 Purpose purpose_of(const Need& need);
 
 class Loader {
@@ -55,6 +57,7 @@ class Loader {
     Counters& counters;
     OpenFetches* standbys_fetches = nullptr;  // Null on a primary.
     CacheBypass* bypass = nullptr;            // Null on a standby.
+    OtherPoolReader* other_pool = nullptr;    // Likewise.
   };
 
   Loader(io::Environment& environment, const Parts& parts, const Screen& screen);
@@ -76,6 +79,7 @@ class Loader {
   // For the Receiver.
   ArrivalTable& arrivals_on(size_t worker) { return arrival_tables_[worker]; }
   bool ask_storage(PageId id);
+  void go_on_to_storage(PageId id);  // For the OtherPoolReader.
   void end_fetch_for_want_of_a_frame(PageId id);
   Verdict pass_over(PageId id, Lsn asked, page::Page& copy, Credit credit);
   Verdict install_and_wake(PageId id, Lsn asked, Frame& copy, Origin origin);
@@ -99,7 +103,9 @@ class Loader {
   void begin_fetch(Entry& entry, const PageFetch& fetch);
   Lsn last_version_before(Lsn position, Lsn needed) const;
   void hasten_fetch(Entry& entry, const PageFetch& fetch);
+  // The other pool comes first, if it may have the page.
   void ask_storage(PageId id, Entry& entry);
+  void queue_for_storage(PageId id, Entry& entry);
   void end_fetch(PageId id, Entry& entry, const Status& outcome);
 
   void read_from_storage(PageId id, io::Instant queued_at);
@@ -119,6 +125,7 @@ class Loader {
   const Screen& screen_;
   OpenFetches* const standbys_fetches_;
   CacheBypass* const bypass_;
+  OtherPoolReader* const other_pool_;
   Waiters waiters_;
   std::vector<ArrivalTable> arrival_tables_;  // One for each worker.
   std::atomic<io::Instant> storage_answered_at_{};

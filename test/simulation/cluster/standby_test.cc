@@ -190,6 +190,49 @@ TEST_F(Standbys, EachPoolIsRefilledFromTheOther) {
   });
 }
 
+// R16. The primary has half of its pool left, so it stays.
+TEST_F(Standbys, TheirPoolServesTheMissesOfALostOrFrozenMemoryNode) {
+  run(2, 2, [&] {
+    NodeMachine* const primary = cluster_->primary();
+    const Cluster::Nodes zone = cluster_->zone_of(*primary);
+    NodeMachine* const node =
+        *std::ranges::find(zone, NodeKind::memory, [](NodeMachine* each) { return each->record().kind; });
+    for (const bool is_frozen : {true, false}) {
+      work_hard();
+      const double from_other_pool = metric(primary, "other_pool_reads_total");
+      const uint64_t from_storage = bank_->leader()->statistics().storage_reads;
+      bank_->rush_for(400ms);
+      is_frozen ? node->machine().pause() : node->crash();
+      ASSERT_OK(io::sleep_for(400ms));
+      const double served = metric(primary, "other_pool_reads_total") - from_other_pool;
+      EXPECT_GT(served, 10 * static_cast<double>(bank_->leader()->statistics().storage_reads - from_storage));
+      node->machine().resume();
+      start_all();
+      await_warmth();
+    }
+    EXPECT_EQ(cluster_->primary(), primary);
+  });
+}
+
+// N14.
+TEST_F(Standbys, OneReplacesAPrimaryWhosePoolHasFallenSilentAndTheLeadStaysThere) {
+  run(2, 2, [&] {
+    NodeMachine* const old = cluster_->primary();
+    NodeMachine* const standby = standbys()[0];
+    work_hard();
+    for (NodeMachine* node : cluster_->zone_of(*old)) {
+      if (node->record().kind == NodeKind::memory) node->machine().pause();
+    }
+    ASSERT_OK(io::sleep_for(4s));
+    EXPECT_EQ(cluster_->primary(), standby);
+    EXPECT_THAT(standby->role()->status().handover, HasSubstr("on its memory nodes"));
+    ASSERT_OK(io::sleep_for(10s));
+    for (NodeMachine* node : cluster_->nodes()) node->machine().resume();
+    await_warmth();
+    EXPECT_EQ(metric(old, "takeovers_total") + metric(standby, "takeovers_total"), 2);
+  });
+}
+
 // N2. The primary's role runs on its last worker, which here gets no time at all.
 TEST_F(Standbys, OneReplacesAPrimaryThatCrawlsWithoutWaitingForItsWorkersOrForAFrozenStandby) {
   run(3, 3, [&] {
