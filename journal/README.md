@@ -53,6 +53,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How do payments outlive the primary's zone?](warm-standby.md) | A standby follows the log, with a pool in its own zone |
 | [How does a standby know that a read is not stale?](standby-reads.md) | It asks the primary, once for all waiting reads |
 | [What if a machine is slow, and not dead?](slow-machines.md) | A primary that crawls hands over, and a memory node that flaps is left out |
+| [When does a primary that lives hand over?](lead-follows-service.md) | When its pool, its links or its reach to clients are far worse than its standby's |
 | [How is a backup taken?](backups.md) | As page images from any time, with the redo meanwhile; a restore sorts that redo and builds each page once |
 | [How does a restore find a time?](time-in-the-log.md) | By ticks that the primary writes into the log, from the median of the clocks |
 | [What do payments feel beside a backup?](backups-beside-payments.md) | Slower syncs, if it shares the log's disk; so it slows down as the log gets busier |
@@ -86,6 +87,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What leaves the local cache?](replacement.md) | Pages on probation, before any that have proved hot |
 | [How large is the frame of a slice?](small-frames.md) | As large as the slice, in slabs that the clock sweeps |
 | [How do readers share a root page?](page-latch.md) | Without writing to its latch |
+| [Who serves the misses of a lost node?](asking-the-other-pool.md) | The standby's pool, before storage |
 | [Must a memory node restart empty?](kept-pages.md) | No: its pages can lie in shared memory |
 | [Huge pages or small ones?](first-touch.md) | Small ones, for memory that grows under load |
 

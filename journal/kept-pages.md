@@ -39,3 +39,12 @@ The owners of the slots are in a table of their own. In the slots, a start would
 Kept memory that nobody frees is lost to the machine until it reboots. So the flag is off by default, and each owner frees it: `down`, `drain-memory --dir`, a start without the flag, SIGQUIT and `--free-memory`.
 The unit restarts with SIGTERM, which keeps the pages, and stops with SIGQUIT, which hands them over as before, since a reboot may follow. It also frees them after a kill for want of memory, or the kernel would go on to the next process.
 The unit was not run under systemd.
+
+## Numbers
+
+On the slow-motion rig with two pools of eight nodes, at 5,000 transactions a second, all sixteen were killed and started again 0.3 s later. In two runs the longest delay was 1.1 and 0.9 s, and p99 was normal in the third second.
+No figure was taken at full size, where a start must index 8 million pages, and the first use of each takes a minor fault.
+
+## Not built
+
+When the pages really are gone from both pools, the refill still goes page by page, and misses queue for storage instead of being refused.

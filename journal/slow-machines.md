@@ -40,7 +40,7 @@ With TLS, 500 busy clients, 5% of the time, and a standby and a keeper frozen, t
 A trial itself did harm in two cases. A standby held one after every freeze, just when it had log to catch up on. And its spinning counted as short work, which left a load
 a quarter of a machine that was starved already. A freeze is now no suspicion, and the spinning task queues behind long work and short work in turn.
 
-It does not notice a processor that is merely slower, a slow network, or one starved worker among many. A simulated machine has no processor, so the simulation dictates the outcome of its trials.
+It does not notice a processor that is merely slower. A lossy network and one starved worker among many [came later](lead-follows-service.md). A simulated machine has no processor, so the simulation dictates the outcome of its trials.
 
 ## A memory node that flaps
 

@@ -20,7 +20,7 @@ namespace spillway::cluster {
 // How well a database node serves, or would.
 struct Condition {
   bool reaches_pages = true;  // Of a primary. A standby shows that by its Fitness.
-  double idle_s = 0;          // Of a primary whose standby turns callers away: since it last had a client.
+  double idle_s = 0;          // Of a primary that may be cut off from its clients: since it last had one.
   bool has_stranded_callers = false;  // Of a standby: some have proved themselves to it in that time.
   double processor_share = 1;         // By a trial, if it has held one.
   bool is_warm = false;               // Of a standby.

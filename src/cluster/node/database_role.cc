@@ -30,6 +30,7 @@ constexpr io::Duration check_interval = 100ms;
 constexpr io::Duration return_interval = 300ms;
 constexpr io::Duration disk_interval = 5s;
 constexpr io::Duration reach_interval = 300ms;
+constexpr io::Duration time_for_clients_to_give_up = 5s;
 constexpr io::Duration time_to_answer = 1s;
 constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 
@@ -201,12 +202,18 @@ class DatabaseRole final : public Role {
     Condition condition = condition_of_pool(database.memory_nodes(), database.statistics().pages_to_refill);
     condition.reaches_pages = !failed_test_of_reach_ || reaches_every_store();
     // A session may come and go between two looks of the monitor, and a client may be refused one.
-    if (const uint64_t logins = Readings(*clients_).level("client_authentications_total");
+    Readings clients(*clients_);
+    if (const uint64_t logins = clients.level("client_authentications_total");
         std::exchange(logins_, logins) != logins)
       last_login_ = io::now();
-    if (primary_->briefer().has_standby_with_callers())
-      condition.idle_s =
-          io::to_seconds(io::now() - std::max(last_login_, primary_->engine().monitor().last_work()));
+    const io::Duration idle_time =
+        io::now() - std::max(last_login_, primary_->engine().monitor().last_work());
+    // Clients that are cut off time out together. If the standby has not been warned by then, they can prove
+    // nothing until their next round.
+    const bool has_just_fallen_silent =
+        clients.level("client_connections") > 0 && idle_time < time_for_clients_to_give_up;
+    if (has_just_fallen_silent || primary_->briefer().has_standby_with_callers())
+      condition.idle_s = io::to_seconds(idle_time);
     return condition;
   }
 

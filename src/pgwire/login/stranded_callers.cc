@@ -29,7 +29,7 @@ bool StrandedCallers::note_caller(std::string_view host, std::string_view user) 
     check = {};
   }
   calls_.add();
-  return io::now() < asks_until_;
+  return io::now() < asks_until_ && calls_.are_both_within(memory_of_callers);
 }
 
 Result<std::string> StrandedCallers::find_verifier(const std::string& user) const {

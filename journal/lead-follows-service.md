@@ -1,0 +1,73 @@
+# The lead follows the service
+
+**In short.** Both database nodes measure the same five things, and one rule with one damping decides whether the primary hands over. Nodes resend a lost packet after some 10 ms.
+A standby checks the passwords of callers only while its primary has no client.
+
+## The problem
+
+A dead primary cost 0.5 s. But one that lived kept its lease, whatever it had lost. With its pool dead it carried 17% of the load for good, beside a warm standby. Cut off from its clients it carried none, and `status` said Healthy.
+With 5% of its packets lost it was 4 s late. There were two ways to hand over already, for a primary that crawls and for one that reaches no copy of some pages, each with its own timing.
+
+## Numbers
+
+The rig has three zones, each node in its own network namespace, two workers, scale 4096, four memory nodes in each pool, and storage that gives 2,700 pages a second. It ran on 12 cores, with 9,000 transactions a second from 256 clients.
+A fault lasts 12 s. Delay counts from when a payment was due, and p99 is the median of the seconds. Each figure is one run. Those of 0.4.0 were taken on another day, on a busier machine.
+
+| Fault | 0.4.0 | Now | The lead moves |
+|---|---|---|---|
+| None | p99 3 to 35 ms | p99 3 ms | No |
+| The primary's pool dies | 17% of the load | All of it; longest delay 0.47 s | In the third second |
+| It is cut off from its pool | 17% | All; 0.46 s | In the third second |
+| No client reaches it | None | ROW5 |
+| It loses 1% of its packets | p99 110 ms | p99 6 ms, which the early resends gain alone | No |
+| It loses 5% | 70%, and 4 s late | All; p99 24 ms until the handover, and then 6 ms | In the fifth second |
+
+Until the lead moves, [the other pool](asking-the-other-pool.md) serves the misses. That is why the first two rows are not 3 s late.
+
+## The rule
+
+| Option | Verdict |
+|---|---|
+| One score for each node | The weights would be made up, and a small difference in each could add up to a handover. Not built |
+| The standby decides | It hears nothing from a primary that crawls under load ([slow-machines.md](slow-machines.md)). Not built |
+| **Five measures in order of weight; far better in one, and sound in those above** | Chosen. No two nodes can each outdo the other by processor, pool or links, which a test checks over a grid |
+
+The primary asks only while it is impaired itself, so a sound cluster pays for a look at each socket's counters five times a second. The successor always fences the primary, which costs the lease's 0.4 s.
+Stepping down first would save that, but would leave no primary if the successor then failed to win. A primary that lacked pages used to do so.
+
+- **The pool** is measured in pages held by nodes that answer, not in nodes. So a pool that has restarted empty counts as lost, and one that only grows does not.
+- **Loss** is the median over the peers, net of what the peer reports as duplicates. A sum would blame the primary for one keeper's bad link. The standby sends little, so it is held to its mean.
+- **2%** is where early resends stop hiding the loss. A lower bar would also take the loss that a full link causes, which follows the lead.
+- **One starved worker** now makes a node crawl, by the 15% that held for the log's writer alone.
+
+## The damping
+
+Before, a node that had crawled three times declined for up to an hour, even when its successor later crawled for another reason. Ending that rest at the next good trial, as was proposed, would have removed the damping, since every handover follows a good trial.
+So the penalty now goes with the lead, and it is the primary that holds on. A good minute clears it. Trouble that follows the lead at once moves it four times in the first minute, and twice an hour in the end.
+
+## Callers as evidence
+
+A standby refuses before it knows who calls, and anybody can call. So it has to check a password.
+
+| Option | Verdict |
+|---|---|
+| Always check | Every client that lists the standby first would pay twice for its login, and `pg_isready` would call a standby ready. Not built |
+| Compare the rates of calls and of logins | One misconfigured client could take the lead from a primary with a light load. Not built |
+| **Check only while the primary has had no client for a second** | Chosen. A session in a statement counts as a client, so a full log or a long report moves nothing |
+
+The standby asks the primary for the verifier, since it has no catalog unless it serves reads. The answer is the same whatever the password, and guesses are slowed as on the primary.
+`pg_isready` takes the question for a welcome. So a caller that hangs up at it is not asked again for ten minutes.
+
+At first the primary spoke of its silence only once the standby had reported callers. But clients that are cut off time out together, so their first round proved nothing, and the longest delay was 8.1 s.
+Now it also does so in the first 5 s after its sessions have fallen silent.
+
+## Early resends
+
+`TCP_RTO_MIN_US` is set on both ends of every channel, to 5 ms, which the kernel rounds up to two ticks. It also shortens the delay of acknowledgements, without which the resends would be needless ones.
+Clients' sockets keep the usual 200 ms, since their kernels delay acknowledgements for 40.
+
+## What remains
+
+- A primary that some clients reach and others do not stays. So does one whose monitoring queries come from its own machine every second or two.
+- With one pool for both nodes, the standby has no figures of its own for it.
+- Only packets that the database node sends are counted as lost, so loss in the other direction alone goes unnoticed.
