@@ -18,7 +18,7 @@ A fault lasts 12 s. Delay counts from when a payment was due, and p99 is the med
 | None | p99 3 to 35 ms | p99 3 ms | No |
 | The primary's pool dies | 17% of the load | All of it; longest delay 0.47 s | In the third second |
 | It is cut off from its pool | 17% | All; 0.46 s | In the third second |
-| No client reaches it | None | ROW5 |
+| No client reaches it, and each gives up after 2 s | None | Longest delay 8.1 s, before the last change below | In the seventh second, or so |
 | It loses 1% of its packets | p99 110 ms | p99 6 ms, which the early resends gain alone | No |
 | It loses 5% | 70%, and 4 s late | All; p99 24 ms until the handover, and then 6 ms | In the fifth second |
 

@@ -30,6 +30,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [Two requests that raced could be granted log for which no keeper had a file](log-grant-beyond-the-files.md) |
 |  | [Spare room was granted although no keeper had a file for it](log-spare-room-beyond-the-files.md) |
 |  | [A keeper whose disk hung counted as room, and kept a standby away](log-hung-keeper-counted-on.md) |
+|  | [A candidate that could not win deposed a working primary again and again](log-candidate-that-cannot-win.md) |
 |  | [`status` said Healthy of nodes that it had not asked](status-nodes-that-etcd-has-forgotten.md) |
 |  | [`status` said Healthy of a standby that could not have taken over](status-standby-stuck-in-a-takeover.md) |
 |  | [A drain by address said "may be deleted" although an older primary could not keep the store out](log-drain-by-address-under-an-older-primary.md) |

@@ -167,8 +167,13 @@ void PrimaryLink::send_batches(Connection& connection) {
   std::string leaving;
   const auto send_leaving = [&] {
     if (!leaving.empty()) shared_.batches.add();
+    // A standby that hears this may get the lead (N14).
+    const bool is_stranded = leaving.empty() && connection.epoch == Epoch{} && shared_.live_trunks == 0 &&
+                             shared_.admitted_clients + shared_.held_clients > 0;
     // Unbounded: only this task waits for a frozen node, until the connection is given up.
-    return connection.channel->send({.type = frames::batch_message, .payload = leaving}, io::no_deadline)
+    return connection.channel
+        ->send({.type = is_stranded ? frames::stranded_message : frames::batch_message, .payload = leaving},
+               io::no_deadline)
         .ok();
   };
   do {

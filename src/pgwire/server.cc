@@ -61,7 +61,7 @@ struct Server::Parts {
         listener(std::move(listener)),
         reception(options, std::move(tls), environment),
         signer(environment.credentials(), options.password),
-        trunks(environment, !options.password.empty()),
+        trunks(environment, !options.password.empty(), options.stranded_callers),
         sockets_of_worker(environment.worker_count()),
         tasks(environment) {
     while (queues.size() < environment.worker_count())

@@ -9,6 +9,7 @@ import pytest
 
 from harness import Cluster, eventually
 from harness.background import Background
+from harness.cluster import SPILLWAY
 from harness.rig import Rig, filter_packets, private_network
 from harness.writers import Writers
 
@@ -60,6 +61,18 @@ def test_callers_who_prove_themselves_move_the_lead_from_a_primary_that_nobody_r
         filter_packets(f"tcp dport {port_of(old)} drop\n")
         with calling(cluster, standby, user="till", password="right") as answers:
             eventually(lambda: "welcome" in answers)
+        assert "has no clients" in eventually(lambda: cluster.status()["handover"])
+
+
+@needs_root
+def test_so_does_a_gateway_that_reaches_only_the_standby():
+    group = 47_000  # By which its packets are known.
+    with private_network(), Cluster(gateways=1) as cluster:
+        cluster.kill("gateway-0")
+        subprocess.run([SPILLWAY, "up", "--dir", cluster.directory], group=group, check=True, capture_output=True)
+        with cluster.connect() as client:
+            filter_packets(f"meta skgid {group} tcp dport {cluster.primary()['address'].rsplit(':', 1)[1]} drop\n")
+            assert client.execute("SELECT 1").fetchone() == (1,)
         assert "has no clients" in eventually(lambda: cluster.status()["handover"])
 
 

@@ -216,12 +216,13 @@ void Housekeeper::describe_room(Report& report) const {
   if (does_disk_hang()) report.shortage = Shortage::hung_disk;
 }
 
-// It may hang in a sync, in the saving of a promise, or in the making of a segment that is waited for.
+// It may hang in a sync, in the saving of a promise or a step before that, or in the making of a segment that is waited for.
 bool Housekeeper::does_disk_hang() const {
   const auto is_overdue = [](std::optional<io::Instant> since) {
     return since && io::now() > *since + longest_wait_for_disk;
   };
   return is_overdue(replica_.unsynced_since()) || is_overdue(replica_.saving_since()) ||
+         is_overdue(replica_.promise_waits_since()) ||
          (is_overdue(step_began_at_) && replica_.wanted_end() > replica_.prepared());
 }
 

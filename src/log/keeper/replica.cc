@@ -104,7 +104,9 @@ Status Replica::check_follows(Epoch epoch) const {
 }
 
 Status Replica::promise(const Vote& vote) {
+  if (!promise_waits_since_) promise_waits_since_ = io::now();
   const std::lock_guard guard(stepping_);
+  promise_waits_since_.reset();
   if (acceptor_.may_vote(vote)) acceptor_.promise(vote.epoch, vote.writer, io::now());
   return saved_.acceptor == acceptor_.state() ? Status() : save(current_state());
 }

@@ -75,6 +75,9 @@ class Replica {
   // Since when synced() has stood still behind received().
   std::optional<io::Instant> unsynced_since() const;
   std::optional<io::Instant> saving_since() const { return saving_since_; }  // The control file.
+  std::optional<io::Instant> promise_waits_since() const {
+    return promise_waits_since_;
+  }  // For another step.
 
   // Adds synced log to `out`, up to `until` or the first damage, which it notes. Returns how far it got.
   Lsn read(Lsn from, Lsn until, std::string& out);
@@ -124,6 +127,7 @@ class Replica {
   page::ClusterTime time_;
   io::Instant unsynced_since_;
   std::optional<io::Instant> saving_since_;
+  std::optional<io::Instant> promise_waits_since_;
   std::optional<Lsn> damage_;
 
   io::Mutex stepping_;

@@ -183,8 +183,13 @@ bool Election::is_rival_ahead() const {
     return ballot.has_writer && ballot.report.promised > *vacant_epoch &&
            std::ranges::count(earlier_ids_, ballot.promised_to) == 0;
   };
-  return earlier_ids_.empty() ? std::ranges::any_of(membership_.voters, hears_a_rival)
-                              : membership_.majority(hears_a_rival);
+  // One that has won need not be heard by a majority of those that we reach.
+  const auto follows_a_rival = [&](const io::Address& node) {
+    return hears_a_rival(node) &&
+           ballots_.at(node).ballot.report.adopted == ballots_.at(node).ballot.report.promised;
+  };
+  if (earlier_ids_.empty()) return std::ranges::any_of(membership_.voters, hears_a_rival);
+  return membership_.majority(hears_a_rival) || std::ranges::any_of(membership_.voters, follows_a_rival);
 }
 
 std::vector<Recollection> Election::evidence() const {

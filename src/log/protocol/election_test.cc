@@ -116,6 +116,18 @@ TEST(Election, GivesWayToARivalThatHasTakenTheVacancy) {
   EXPECT_TRUE(gives_way(Epoch{1}, {WriterId{3}}, 2));
 }
 
+// The candidate reaches b and c, and cannot win since the disk of c hangs. The rival has won with a and b.
+TEST(Election, ACandidateThatTriesAgainLeavesARivalThatHasWonAlone) {
+  Election election(me, members, knowing({.vacant_epoch = Epoch{1}}), {WriterId{3}});
+  Voter b(1), c(2);
+  b.ballot.report.promised = b.ballot.report.adopted = Epoch{3};
+  b.ballot.promised_to = WriterId{2};
+  b.ballot.has_writer = true;
+  canvass(election, {&c, &b});
+  EXPECT_TRUE(election.gives_way());
+  EXPECT_EQ(election.request().epoch, Epoch{});
+}
+
 TEST(Election, AKeeperThatHasKeptRunningGivesNoWordAgainstAProofOfAge) {
   Membership later = first;
   later.epoch = Epoch{5};

@@ -102,7 +102,9 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
 void Authenticator::question_stranded_caller(Link& link, const std::string& name, StrandedCallers& callers,
                                              io::Deadline deadline) {
   const std::string host = link.socket().peer().host;
-  if (!administrator_password_ || (demands_tls(link) && link.is_exposed()) || !callers.note_caller(host, name)) return;
+  if (!administrator_password_ || (demands_tls(link) && link.is_exposed()) ||
+      !callers.note_caller(host, name))
+    return;
   const Result<std::string> stored = callers.find_verifier(name);  // Also for the administrator (A2).
   if (!stored.ok()) return;
   const std::optional<sql::PasswordVerifier> password =

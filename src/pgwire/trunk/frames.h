@@ -25,8 +25,10 @@ namespace spillway::pgwire::trunk {
 inline constexpr uint32_t oldest_version = 1;
 inline constexpr uint32_t newest_version = 1;
 
-// The type of every message of the channel. The batch is its payload.
+// The type of a message of the channel. The batch is its payload.
 inline constexpr io::MessageType batch_message = 1;
+// Or it is this empty one: the heartbeat, before any Welcome, of a gateway that has clients and reaches no primary.
+inline constexpr io::MessageType stranded_message = 2;
 inline constexpr size_t max_data_bytes = 64 * KiB;  // In one frame.
 inline constexpr size_t max_state_bytes = 4 * MiB;  // Of one session. One that has more cannot be resumed.
 inline constexpr io::ChannelLimits channel_limits{.message_bytes = 16 * MiB, .send_queue_bytes = 4 * MiB};

@@ -59,6 +59,7 @@ Status Trunk::serve(io::WorkerSet& workers, const Trunk* predecessor) {
   while (true) {
     outbox_.note_sign_of_life();
     ASSIGN_OR_RETURN(const io::Message message, channel_->receive(io::recent_time() + longest_silence));
+    if (message.type == stranded_message) continue;  // It has crossed the Welcome.
     if (message.type != batch_message) return {Code::invalid_argument, "it has sent an unknown message"};
     RETURN_IF_ERROR(take_batch(message.payload));
   }

@@ -28,12 +28,13 @@ Result<Hello> receive_hello(io::Channel& channel) {
 }
 
 // Both ways.
-Status exchange_heartbeats(io::Channel& channel, io::Instant& last_heard) {
+Status exchange_heartbeats(io::Channel& channel, io::Instant& last_heard, StrandedCallers* stranded) {
   RETURN_IF_ERROR(channel.send({.type = batch_message}, io::after(longest_silence)));
   while (true) {
-    const Status received = channel.receive(io::after(std::chrono::milliseconds(1))).status();
-    if (received.is(Code::timed_out) && io::now() < last_heard + longest_silence) return {};
-    RETURN_IF_ERROR(received);
+    const Result<io::Message> received = channel.receive(io::after(std::chrono::milliseconds(1)));
+    if (received.status().is(Code::timed_out) && io::now() < last_heard + longest_silence) return {};
+    RETURN_IF_ERROR(received.status());
+    if (received->type == stranded_message && stranded != nullptr) stranded->note_proof();
     last_heard = io::now();
   }
 }
@@ -70,7 +71,7 @@ Status Trunks::serve(io::Channel& channel) {
   io::Wakeup released;
   std::shared_ptr<Trunk> trunk;
   for (io::Instant last_heard = io::now(); !(trunk = start(channel, hello, released));) {
-    RETURN_IF_ERROR(exchange_heartbeats(channel, last_heard));
+    RETURN_IF_ERROR(exchange_heartbeats(channel, last_heard, stranded_.get()));
     has_term_.wait(io::after(heartbeat_interval)).ignore();
   }
   // Unbounded: it lasts as long as the trunk.

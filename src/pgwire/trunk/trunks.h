@@ -11,6 +11,7 @@
 #include "base/metrics.h"
 #include "io/channel/channel_server.h"
 #include "io/log_throttle.h"
+#include "pgwire/login/stranded_callers.h"
 #include "pgwire/trunk/trunk.h"
 
 namespace spillway::pgwire::trunk {
@@ -18,9 +19,11 @@ namespace spillway::pgwire::trunk {
 class Trunks {
  public:
   // Without `trusts_the_network`, only gateways on this machine are taken.
-  Trunks(io::Environment& environment, bool trusts_the_network)
+  // `stranded` may be null.
+  Trunks(io::Environment& environment, bool trusts_the_network, std::shared_ptr<StrandedCallers> stranded)
       : environment_(environment),
         trusts_the_network_(trusts_the_network),
+        stranded_(std::move(stranded)),
         channels_of_worker_(environment.worker_count()) {}
 
   // The server must be stopped before this is destroyed.
@@ -48,6 +51,7 @@ class Trunks {
 
   io::Environment& environment_;
   const bool trusts_the_network_;
+  const std::shared_ptr<StrandedCallers> stranded_;
   std::vector<std::atomic<size_t>> channels_of_worker_;
   std::atomic<bool> is_listening_ = false;
   io::Event has_term_;
