@@ -7,7 +7,18 @@ import pytest
 from clients.raw import SYNC, Raw, bind, execute, frame, parse, query, run
 from harness import eventually, resident_bytes
 
-from .helpers import await_statement, call, connect_through, dsn_through, gateway_address, one, read_to_end, relay_to, startup_packet, state_of
+from .helpers import (
+    await_statement,
+    call,
+    connect_through,
+    dsn_through,
+    gateway_address,
+    one,
+    read_to_end,
+    relay_to,
+    startup_packet,
+    state_of,
+)
 
 FLUSH = frame(b"H")
 COPY_DONE = frame(b"c")

@@ -5,10 +5,9 @@ import signal
 from pathlib import Path
 
 import pytest
+from test_memory_node_failures import Accounts
 
 from harness import eventually
-
-from test_memory_node_failures import Accounts
 
 NODES = ["memory-0", "memory-1"]
 
