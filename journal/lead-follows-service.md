@@ -66,6 +66,11 @@ Now it also does so in the first 5 s after its sessions have fallen silent.
 `TCP_RTO_MIN_US` is set on both ends of every channel, to 5 ms, which the kernel rounds up to two ticks. It also shortens the delay of acknowledgements, without which the resends would be needless ones.
 Clients' sockets keep the usual 200 ms, since their kernels delay acknowledgements for 40.
 
+## The simulation's judge
+
+During an outage the simulation allowed no client an error from a deposed primary. In one seed of 120 the primary's only memory node fell silent again and again, and it rightly handed over.
+So a second of errors is now excused if the primary has really lost most of its pool, and only if the lead has then moved for that reason.
+
 ## What remains
 
 - A primary that some clients reach and others do not stays. So does one whose monitoring queries come from its own machine every second or two.

@@ -20,7 +20,6 @@ constexpr int smoothing = 16;
 constexpr io::Duration shortest_stall = slow_margin - second_look;
 constexpr double memory_of_stalls_s = 2;
 constexpr double share_of_a_stutter = 0.08;
-// A node that is left out gets only pings, which meet less of each stall.
 constexpr double share_that_ends_a_stutter = 0.03;
 
 }  // namespace

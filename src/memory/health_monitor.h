@@ -28,6 +28,7 @@ class HealthMonitor {
   // When judge() may next come to another verdict, if no reply arrives.
   io::Deadline next_judgement() const { return std::min(overdue_.next_look, stall_.next_look); }
   io::Duration round_trip() const { return round_trip_; }
+  bool stutters() const { return stutters_; }
   double stalled_share() const { return stalled_share_; }
 
  private:

@@ -25,6 +25,8 @@ constexpr io::Duration lateness_limit = 5s;
 constexpr io::Duration unhurried_interval = 4ms;
 constexpr io::Duration ping_interval = 250ms;
 constexpr io::Duration ping_interval_when_late = 10ms;
+// Once it is left out, only pings can show whether it still stalls.
+constexpr io::Duration ping_interval_when_stuttering = 2ms;
 // So that a node which flaps is found out however little it is used.
 constexpr io::Duration watch_after_lateness = 1s;
 // O5. A busy node answers later, so a guest that holds back asks less of it.
@@ -200,6 +202,7 @@ io::Deadline Link::next_beat() const {
   const Outbox::Haste haste = outbox_.haste();
   const bool is_suspect = health() == Health::late || last_sent_ < watched_until_;
   io::Duration interval = is_suspect ? ping_interval_when_late : ping_interval;
+  if (monitor_.stutters()) interval = ping_interval_when_stuttering;
   if (haste == Outbox::Haste::unhurried) {
     interval = std::max(unhurried_interval, context_.send_interval.load());
   }

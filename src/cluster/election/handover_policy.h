@@ -32,7 +32,8 @@ struct Condition {
 
   bool is_deserted() const;
   bool crawls() const;
-  bool lacks_pool() const { return missing_pool_pages > pool_pages; }
+  // Clearly over half, so that one of two nodes does not count by chance.
+  bool lacks_pool() const { return 2 * missing_pool_pages > 3 * pool_pages; }
   bool loses_packets() const;
   // Otherwise no standby can be far better.
   bool is_impaired() const {

@@ -1,6 +1,7 @@
 // Books is what all tellers share, on whichever machine they run: the model, and how rows look as bytes.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -37,6 +38,7 @@ struct Books {
 
   // Nothing is wrong but the Outage, so no read may fail, and a write only for want of room in the log.
   bool must_keep_serving = false;
+  std::function<bool()> is_due_to_handover;  // Asked about an error meanwhile.
   const io::Machine* server = nullptr;  // Which led when that began. Another may not know that it is deposed.
   bool has_full_disks = false;
   Throttling throttling;

@@ -206,6 +206,25 @@ Status Scenario::serve_through_outage() {
 }
 
 Status Scenario::demand_service(Service owed, io::Duration length, io::Duration rush) {
+  NodeMachine* const first = cluster_.primary();
+  std::optional<io::Instant> first_error_at;
+  bank_.excuse_errors_if([&] {
+    if (first == nullptr || !truth_.has_lost_its_pool(*first)) return false;
+    if (!first_error_at) first_error_at = bank_.time();
+    return bank_.time() < *first_error_at + 1s;
+  });
+  RETURN_IF_ERROR(watch_service(owed, length, rush));
+  if (!first_error_at) return {};
+  ++tally_["handovers for a lost pool in an outage"];
+  io::sleep_for(1s).ignore();
+  NodeMachine* const successor = cluster_.primary();
+  if (successor != nullptr && successor != first &&
+      successor->role()->status().handover.find("memory nodes") != std::string::npos)
+    return {};
+  return error(Code::conflict, "clients got errors, although the lead was not handed over for a lost pool");
+}
+
+Status Scenario::watch_service(Service owed, io::Duration length, io::Duration rush) {
   bank_.set_must_keep_serving(true, std::ranges::any_of(cluster_.nodes(), &NodeMachine::has_full_disk));
   const absl::Cleanup end_outage = [this] { bank_.set_must_keep_serving(false); };
   const io::Instant start = io::now();

@@ -4,6 +4,7 @@
 //   L2. During an Outage reads go on, and each write has an answer or a refusal within 5 s (P3, P4). Unless
 //       the flushers stall, commits go on too. `status` does not say Healthy while they are refused (R14).
 //       A storage node that stays away can be replaced. throttling.h says how the 5 s count for bulk work.
+//       A primary that has really lost its pool may hand over for that reason, once, which excuses a second of errors.
 //   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
 //       backup restores to what it must.
 //   L4. Under several faults that last, whatever service the Truth says is owed resumes within 30 s, and then
@@ -104,6 +105,7 @@ class Scenario {
   void give_operators_word_if_needed();
   Status check_every_node_is_up();
   Status serve_through_outage();
+  Status watch_service(Service owed, io::Duration length, io::Duration rush);
   Status demand_service(Service owed, io::Duration length, io::Duration rush);
   void begin_outage();
   Status remove_lost_node();

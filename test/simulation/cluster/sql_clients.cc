@@ -168,7 +168,8 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
       has(replies, "E(ERROR 40") || (has(replies, "E(ERROR 72000") && setup_.has_short_history());
   const bool is_refused_write = has(replies, "E(ERROR 53") && !only_reads;
   const bool is_wrong = is_wrong_error(replies, fair_error);
-  if (is_wrong || (must_be_served && bank_.must_keep_serving() && !is_due_to_rival && !is_refused_write)) {
+  if (is_wrong || (must_be_served && bank_.must_keep_serving() && !is_due_to_rival && !is_refused_write &&
+                   !bank_.is_error_excused())) {
     model_.violate(fmt::format("{}: \"{:.150}\" was answered with {}", is_wrong ? "P5" : "L2", statements,
                                replies.substr(replies.size() - std::min<size_t>(replies.size(), 40))));
   }
