@@ -97,7 +97,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 |---|---|
 | [How is the B+tree latched and reshaped?](btree.md) | One latch at a time, and splits apart from commits |
 | [Which bytes need not cross the primary's link?](fewer-bytes.md) | Whole pages that were missed twice by chance, and what both sides know |
-| [How full does a load leave its leaves?](loading.md) | Unevenly, so that they do not all split at once |
+| [How full does a load leave its leaves?](loading.md) | Unevenly, so that they do not all split at once. The rig's one disk bounds the load |
 | [How is a whole ledger audited while it trades?](audit-in-one-snapshot.md) | A scan that proves long shares the rest with all workers |
 | [Where are old versions of rows?](versions-from-the-log.md) | Nowhere: they are worked out from the log |
 - [Reading the past without cliffs, and spilling groups](reading-the-past.md)

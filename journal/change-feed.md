@@ -85,3 +85,25 @@ Now the primary asks the storage nodes for their free disk every 5 s while a slo
 
 In the simulation a consumer copies the wallets in a slot's snapshot, and follows the slot through all faults. The planted bug, a new primary that gives out positions again, was found at seed 5.
 On real nodes that bug only tripped the sender's own check, which proves nothing about the checker. So the chaos suite has another, a stream that resumes at the feed's end.
+
+## Lists of columns
+
+An update stores its whole row, so with wallets and merchants published, their profiles were most of a payment's log. A publication can now list its columns.
+
+| Question | Chosen | Why |
+|---|---|---|
+| What is stored if publications differ? | Each column that one of them has, once. The description says which of those each publication gets, and the sender skips the rest | A change for each list would multiply the writers' work |
+| Where is a list that lacks the key refused? | Where the change is packed | No statement can avoid it there. So one that changes no row succeeds, unlike in PostgreSQL |
+| Does a publication depend on its columns? | No. DROP COLUMN and ALTER TYPE look through the database's publications | They are few, and a dependency would make DROP TABLE lock and rewrite them |
+
+Scale 1024, four workers on 12 cores, twelve turns of 0.4 s each, with a slot that nobody read:
+
+| Published | Log for a payment, bytes | The primary's CPU time for a transaction, us | Storage's |
+|---|---|---|---|
+| Nothing | 226 | 32.6 | 10.6 |
+| The three tables | 1,251 | 38.9 | 18.2 |
+| Payments, and the ids and balances of the others | 428 | 35.5 | 12.8 |
+
+The aim was 400. The varints that were rejected above would reach it, for a new format.
+
+PostgreSQL as a subscriber at first copied no table with a list. It asks for the list in a CASE beside NULL, whose type we had taken to be a plain array, which prints differently.

@@ -2,7 +2,7 @@
 
 **In short.** Whole pages no longer travel between the primary and the memory nodes in the usual case. Outward goes each
 durable redo record, which the node applies to its copy (trade-off 1). Inward comes a *slice*, the leaf cut down to the
-keys that are needed (trade-off 2). Together they made the main job two to three times as fast.
+keys that are needed (trade-off 2). Together they made the main job two to three times as fast. [Later](fewer-bytes.md) their bytes fell by two fifths more.
 
 ## Problem
 

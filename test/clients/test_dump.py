@@ -144,7 +144,9 @@ def test_publications_are_dumped_and_described_as_in_postgres(dsn, postgres_dsn)
             CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int); CREATE TABLE c (id int); ALTER TABLE b REPLICA IDENTITY FULL;
             CREATE PUBLICATION everything FOR ALL TABLES WITH (publish_via_partition_root);
             CREATE PUBLICATION public FOR TABLE a, c WITH (publish = 'insert, delete');
-            ALTER PUBLICATION public ADD TABLE b; DROP TABLE c""")
+            ALTER PUBLICATION public ADD TABLE b; DROP TABLE c;
+            ALTER TABLE a ADD gone int, ADD secret text, ADD amount int; ALTER TABLE a DROP gone;
+            CREATE PUBLICATION narrow FOR TABLE a (amount, id), b""")
     assert dump(ours) == dump(theirs)
     for command in [r"\dRp", r"\d a", r"\d+ b", "SELECT * FROM pg_publication_tables ORDER BY 1, 3"]:
         assert psql(ours, command) == psql(theirs, command).replace("postgres", "spillway"), command

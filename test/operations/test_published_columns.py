@@ -99,7 +99,8 @@ def test_statements_end_as_in_postgresql(both):
 
 
 def test_each_publication_gets_its_own_columns_as_in_postgresql(both):
-    setup = ["""CREATE PUBLICATION narrow FOR TABLE t (id, amount), part (id, b), last_word; CREATE PUBLICATION same FOR TABLE t (amount, id);
+    setup = ["""CREATE PUBLICATION narrow FOR TABLE t (id, amount), part (id, b), last_word;
+                CREATE PUBLICATION same FOR TABLE t (amount, id);
                 CREATE PUBLICATION other FOR TABLE t (id, mood), whole (id, a), last_word WITH (publish_via_partition_root)""",
              MAKE_SLOT.format("s"), "INSERT INTO t VALUES (1, 'hidden', 'calm', 5); INSERT INTO whole VALUES (1, 2, 3)",
              "UPDATE t SET secret = 'still hidden' WHERE id = 1", "UPDATE t SET id = 2, amount = -6", "UPDATE whole SET a = 4, b = 5",

@@ -1,6 +1,7 @@
 // The statements that say what the change feed tells. They are run like those of statements.h.
 #pragma once
 
+#include "sql/catalog/schema.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast/statements.h"
 

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/codec.h"
 #include "sql/catalog/partitions.h"
@@ -33,21 +34,24 @@ bool is_known_by_whole_row(const Table& table) {
              key->columns, [&](const IndexColumn& part) { return table.columns[part.column].is_generated; });
 }
 
-using ColumnChoice = std::vector<bool>;  // For each position.
+// By name, since a partition and its partitioned table are altered one after the other.
+using ColumnChoice = std::set<std::string_view>;
 
 // A subscriber computes the generated ones itself.
 ColumnChoice columns_in(const Publication& publication, const Table& table) {
-  ColumnChoice chosen(table.columns.size());
-  for (size_t position = 0; position < chosen.size(); ++position)
-    chosen[position] = !table.columns[position].is_generated && publication.has_column(table, position);
+  ColumnChoice chosen;
+  for (size_t position = 0; position < table.columns.size(); ++position) {
+    const Column& column = table.columns[position];
+    if (!column.is_generated && publication.has_column(table, position)) chosen.insert(column.name);
+  }
   return chosen;
 }
 
 // As in PostgreSQL, no list does for a whole row, since the table may get further columns.
 bool lists_identity(const ColumnChoice& listed, const Table& table, bool by_whole_row) {
-  return !by_whole_row &&
-         std::ranges::all_of(table.primary_key()->columns,
-                             [&](const IndexColumn& part) -> bool { return listed[part.column]; });
+  return !by_whole_row && std::ranges::all_of(table.primary_key()->columns, [&](const IndexColumn& part) {
+    return listed.contains(table.columns[part.column].name);
+  });
 }
 
 std::vector<PublishedColumn> published_columns(const Table& table, const ColumnChoice& chosen,
@@ -58,7 +62,7 @@ std::vector<PublishedColumn> published_columns(const Table& table, const ColumnC
     const Column& column = table.columns[position];
     const bool is_in_key =
         key != nullptr && std::ranges::count(key->columns, position, &IndexColumn::column) > 0;
-    if (chosen[position])
+    if (chosen.contains(column.name))
       columns.push_back({column.type, static_cast<uint16_t>(position), is_in_key || by_whole_row});
   }
   return columns;
@@ -193,7 +197,7 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
     bool has_list;
   };
   std::vector<Member> members;
-  ColumnChoice stored(table.columns.size());
+  ColumnChoice stored;
   for (const Publication* publication : publications_of(schema, space->parent)) {
     const bool is_as_whole = publication->shows_as_whole(table);
     const bool has_it = is_as_whole || publication->shows(table);
@@ -203,8 +207,7 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
     const Table& named = is_as_whole ? partitioned_table_of(schema, table) : table;  // PU2.
     members.push_back({description.listings.size() - 1, columns_in(*publication, named),
                        !publication->columns_of(named.id).empty()});
-    CHECK(members.back().columns.size() == stored.size());
-    for (size_t i = 0; i < stored.size(); ++i) stored[i] = stored[i] || members.back().columns[i];  // PT3.
+    stored.insert(members.back().columns.begin(), members.back().columns.end());  // PT3.
   }
   if (members.empty()) return std::make_shared<const PublishedTable>(description, Layout());
   const Table& whole = table.is_partition() ? partitioned_table_of(schema, table) : table;
@@ -227,7 +230,9 @@ std::shared_ptr<const PublishedTable> PublishedTable::of(const Schema& schema, c
     if (columns == stored) continue;
     listing.messages = describe(listing.is_as_whole, columns).messages;
     for (const PublishedColumn& column : layout.columns)
-      listing.choice_of_columns += columns[column.position] ? UnpackOptions::sent : UnpackOptions::left_out;
+      listing.choice_of_columns += columns.contains(table.columns[column.position].name)
+                                       ? UnpackOptions::sent
+                                       : UnpackOptions::left_out;
   }
   return std::make_shared<const PublishedTable>(description, std::move(layout));
 }
