@@ -203,6 +203,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [A rig that shows what happens at full size](workbench.md), a light client, and the scoreboard
 - [Where a payment's time goes, and what stands in the way](where-the-time-goes.md)
 - [Refill, repair, backup and restore with 102 GiB on 61 machines](a-sixteenth-of-full-size.md)
+- [Where the time goes with 204 GiB on 69 machines](an-eighth-of-full-size.md)
 - [What the sizing guide rests on](sizing-measurements.md)
 - [The main job's results, run by run](results-over-time.md)
 - [The threads behind the log](log-threads.md)
