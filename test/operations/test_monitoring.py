@@ -49,8 +49,10 @@ def test_the_alert_rules_fire_as_meant():
     promtool("test", "rules", ALERTS.with_name("alerts_test.yml"))
 
 
-def test_every_alert_reads_metrics_that_exist_and_is_in_the_guide(cluster):
-    served = {series.split("{")[0] for name in ("database-0", "storage-0") for series in cluster.metrics(name)}
+def test_every_alert_reads_metrics_that_exist_and_is_in_the_guide(start_cluster):
+    cluster = start_cluster(gateways=1)
+    promtool("check", "metrics", text=cluster.fetch("gateway-0", "/metrics"))
+    served = {series.split("{")[0] for name in ("database-0", "storage-0", "gateway-0") for series in cluster.metrics(name)}
     assert set(re.findall(r"spillway_\w+", ALERTS.read_text())) - served == set()
     guide = (ROOT / "docs" / "guide" / "operating.md").read_text()
     assert [alert for alert in re.findall(r"alert: (\w+)", ALERTS.read_text()) if alert not in guide] == []
@@ -122,13 +124,13 @@ def test_status_names_a_blocker_although_those_behind_it_keep_giving_up(cluster)
 
 
 def test_the_status_page_shows_a_memory_node_drop_out_and_return(start_cluster, tmp_path):
-    cluster = start_cluster()
+    cluster = start_cluster(gateways=1)
     assert not re.search(r"""(src|href)=["']?(https?:)?//""", cluster.fetch("database-0", "/"))
     cluster.kill("memory-1")
-    eventually(lambda: cluster.fetch("database-0", "/cluster").count('"name"') == 7)
+    eventually(lambda: cluster.fetch("database-0", "/cluster").count('"name"') == 8)
     page = eventually(lambda: (text := render(cluster, tmp_path)).count("<path") == 5 and text)
     assert re.findall(r'node down" data-name="([\w-]+)"', page) == ["memory-1"]
-    assert "1 of 7 nodes not well" in page
+    assert "1 of 8 nodes not well" in page and '<div id="gateways">' in page and "0 clients at 127.0.0.1:" in page
     cluster.up()
     eventually(lambda: ">Healthy<" in render(cluster, tmp_path))
 
