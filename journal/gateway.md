@@ -1,0 +1,67 @@
+# The gateway
+
+## The problem
+
+In 0.4.0 every failover broke every connection. Four stock pools got 13 to 167 errors each, even at a planned switchover, and two of them hung for the whole 30 s of a
+frozen primary. Between separate machines the primary was also bound by its packets, since each client's request came in one of its own.
+
+This entry is about the gateway's own process. The primary's end and the record of each commit have entries of their own, and [the guide](../docs/guide/gateways.md) says what users see.
+
+## What was chosen
+
+**The gateway is ignorant on purpose.** It names places in a client's stream by byte offsets, keeps the bytes after the last place that the primary has marked as answered, and keeps
+an opaque copy of the session's state. After a break it shows the new primary those offsets, and is told from where to send. It never looks into a request but for its first byte,
+and of a reply it reads only the framing and the transaction's status. So all the rules on running twice have one owner, on the primary.
+
+**Each worker is a whole gateway.** It has its own clients, its own links, and its own connections to every database node. Workers share only counters and the table of cancel keys.
+
+**A standby holds a link open, and answers it when it takes over.** So there is no polling, no handshake after the failure, and no timeout on the old primary. Of two that have answered, the higher epoch wins.
+
+## The options
+
+These were reasoned about, and not measured.
+
+| Option | Why not |
+|---|---|
+| Number requests by counting Syncs and Queries | A COPY swallows Syncs, and an error swallows Queries until the next Sync. The count would need the primary's state, and one slip gives every later request its predecessor's answer |
+| Ask etcd, or poll `/primary`, for who leads | It adds an interval to every failover, and the first stops working when etcd does |
+| Give a link up after a second of silence | A primary that only pauses would lose all its open transactions and session locks, which direct clients keep. A silent link is replaced only if another node leads, or if the same node answers a second call and the first stays silent for 1.5 s more |
+| Remember the highest epoch for good | A cluster that is restored has lower ones. A wrong choice costs only time, since a deposed primary confirms nothing |
+| Hold replies back until their ReadyForQuery, so that none ever leaves in part | A client that flushes within a pipeline would wait for the rest, and notices would come late. Only an unfinished message of up to 32 KiB is held back |
+| Pass the sockets to a successor | TLS state would have to go with them, between two versions. The successor shares the port instead, and a one-instruction filter gives it all new callers, so that none is reset in the old one's queue |
+
+## Measured
+
+All nodes and the client shared 12 cores of a busy 32-core EPYC virtual machine, at scale 4096, with two memory nodes and four workers on the primary. Whole runs differed by a third,
+so for CPU time the variants stayed connected, with 512 clients of stock pgbench each, and took 14 turns of 0.3 s in random order. The figures are medians.
+
+### The gateway's CPU time
+
+Four fifths of it are the kernel's. The one `send` to the client is half of all, since on loopback it also does the client's receiving. The gateway's own code takes 3.5 us.
+
+| Each change alone, over TCP, with two workers | us a transaction | Requests in a message to the primary |
+|---|---|---|
+| None: a message in each turn of the worker | 17.7 | 4.7 |
+| Preloading the streams of a batch of replies | 17.0 | 4.7 |
+| Gathering until 1/16 of the requests in flight have come, for 300 us at most | 18.4 | 11.1 |
+| The same with 1/8 and 500 us | 17.4 | 16.5 |
+| Reno in place of BBR on the clients' sockets | 17.1 | 5.0 |
+| Running the link's receiver before other tasks | 17.9 | 4.6 |
+
+These differences are barely more than the noise. We had guessed that gathering would save 2 us, and it saves none on one machine. It was kept, with 1/8 and 400 us, because it cuts the
+packets to a third, and those bound a primary between machines. **That gain was not measured there.** A link with under 16 requests in flight never waits, nor does a client within a transaction, which may hold rows.
+Preloading was kept, and the other two were not.
+
+At first a Parse waited for company too. pgbench prepares each statement in a round trip that holds up its whole thread, so a Parse now leaves at once.
+
+[Measuring performance](../docs/performance.md#gateways) has the figures as shipped.
+
+### What stands in the way
+
+Over TCP the gateway cannot reach 10 us: one receive and one send for each transaction take more than that in the kernel. A Unix socket gets there, and so would a client with several requests in flight.
+
+LATENCY
+
+### Resuming thousands of sessions
+
+RESUME
