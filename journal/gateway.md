@@ -5,7 +5,7 @@
 In 0.4.0 every failover broke every connection. Four stock pools got 13 to 167 errors each, even at a planned switchover, and two of them hung for the whole 30 s of a
 frozen primary. Between separate machines the primary was also bound by its packets, since each client's request came in one of its own.
 
-This entry is about the gateway's own process. The primary's end and the record of each commit have entries of their own, and [the guide](../docs/guide/gateways.md) says what users see.
+This entry is about the gateway's own process. [The record of each commit](commits-in-doubt.md) has an entry of its own, and [the guide](../docs/guide/gateways.md) says what users see.
 
 ## What was chosen
 
@@ -60,8 +60,15 @@ At first a Parse waited for company too. pgbench prepares each statement in a ro
 
 Over TCP the gateway cannot reach 10 us: one receive and one send for each transaction take more than that in the kernel. A Unix socket gets there, and so would a client with several requests in flight.
 
-LATENCY
+At half of the peak the gateway adds 0.75 ms to the median, against a goal of 0.5. With `load_generator`, 256 clients at 35,000 a second and files in a tmpfs, the medians of five runs were
+1.25 ms directly, 1.86 through a gateway that did not gather, and 2.00 as shipped. So gathering is the smaller part. We suspect two more wake-ups of sleeping threads on cores that 17 threads share,
+and that two workers send a whole commit group's replies one after another, but neither was isolated. Try it with cores of the gateway's own first.
+
+Each Parse is a round trip to the primary, in which pgbench holds up a whole thread. Between machines, 2,048 clients spent 45 s on that. For the gateway to answer a known Parse, the primary must be able to take that answer back,
+as when the table is gone, and the reply offsets must allow for it. That belongs with sending whole transactions as records, which is not built.
 
 ### Resuming thousands of sessions
 
-RESUME
+At first every session was resumed at once. With 8,000 clients at 8,000 transactions a second, a payment was then 1.25 s late at a switchover and 1.56 s at a kill, where with 512 clients it was 0.12 and 0.52 s.
+Each resumption makes a task and a session on the primary, and a client that spoke queued behind all the idle ones. So a link now resumes 100 idle sessions every 100 ms, and any other at once.
+**Its gain is not established.** The one comparison ran on an overloaded machine, where the latest payment took 2.4 s without it and 3.7 s with it, and the p99 2.3 s and 2.1 s. It can help only while most clients are idle.

@@ -9,7 +9,7 @@ namespace spillway::gateway {
 namespace {
 
 constexpr io::Duration watch_interval = std::chrono::milliseconds(100);
-// In each interval. That takes a tenth of the time of the primary's worker.
+// In each interval.
 constexpr size_t idle_resumptions_at_once = 100;
 
 }  // namespace
