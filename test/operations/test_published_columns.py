@@ -25,7 +25,7 @@ CATALOGS = """SELECT pubname, tablename, attnames::text, (SELECT prattrs::text F
 
 
 class Publisher(Postgres):
-    SETTINGS = Postgres.SETTINGS | dict(wal_level="logical")
+    SETTINGS = Postgres.SETTINGS | {"wal_level": "logical"}
 
 
 @pytest.fixture
@@ -84,13 +84,16 @@ def test_statements_end_as_in_postgresql(both):
         "ALTER TABLE t RENAME amount TO sum", "ALTER TABLE t ALTER id TYPE bigint", "ALTER TABLE t ALTER secret TYPE varchar",
         "UPDATE t SET secret = 'x'", "ALTER TABLE t REPLICA IDENTITY FULL", "UPDATE t SET secret = 'x'", "DELETE FROM t",
         "ALTER TABLE t REPLICA IDENTITY DEFAULT", "ALTER PUBLICATION p SET TABLE t (secret, mood)", "INSERT INTO t VALUES (2)",
-        "UPDATE t SET sum = 1 WHERE id = 1", "DELETE FROM t WHERE id = 1", "INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET sum = 2",
+        "UPDATE t SET sum = 1 WHERE id = 1", "DELETE FROM t WHERE id = 1",
+        "INSERT INTO t VALUES (2) ON CONFLICT (id) DO UPDATE SET sum = 2",
         "ALTER PUBLICATION p SET (publish = 'insert, delete')", "UPDATE t SET sum = 1 WHERE id = 1", "DELETE FROM t WHERE id = 1",
         "ALTER TABLE t DROP secret", "BEGIN; ALTER TABLE t DROP secret CASCADE", "DELETE FROM t", "ROLLBACK",
         "DROP TYPE mood CASCADE", "DELETE FROM t",
         "CREATE PUBLICATION q FOR TABLE whole (id, a) WITH (publish_via_partition_root)",
-        "ALTER PUBLICATION q SET (publish_via_partition_root = false)", "ALTER TABLE whole DROP a", "ALTER PUBLICATION q SET TABLE whole (a)",
-        "UPDATE part SET b = 1", "ALTER PUBLICATION q SET TABLE part (id, b)", "ALTER PUBLICATION q SET (publish_via_partition_root = false)",
+        "ALTER PUBLICATION q SET (publish_via_partition_root = false)", "ALTER TABLE whole DROP a",
+        "ALTER PUBLICATION q SET TABLE whole (a)",
+        "UPDATE part SET b = 1", "ALTER PUBLICATION q SET TABLE part (id, b)",
+        "ALTER PUBLICATION q SET (publish_via_partition_root = false)",
         "UPDATE whole SET b = 1", "ALTER TABLE whole ALTER b TYPE bigint", "ALTER TABLE whole DROP b", "ALTER TABLE whole DROP b CASCADE",
         "ALTER PUBLICATION q ADD TABLE part (id)", "DROP TABLE whole"]
     ours, theirs = (outcomes(dsn, statements) for dsn in both)
