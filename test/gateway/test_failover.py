@@ -120,7 +120,7 @@ def test_a_session_that_loses_what_it_holds_is_closed(cluster, ledger):
     with contextlib.ExitStack() as stack:
         holders = [stack.enter_context(Raw(dsn_through(cluster))) for _ in range(len(holdings) + 2)]
         *sessions, copier, former_holder = holders
-        for holder, text in zip(sessions, holdings):
+        for holder, text in zip(sessions, holdings, strict=True):
             assert holder.send(query(text)).outcome() == []
         assert copier.send(query("COPY posting FROM STDIN") + frame(b"d", b"1\n")).outcome(until=b"G") == []
         assert former_holder.send(query("SELECT pg_advisory_lock(2); SELECT pg_advisory_unlock(2)")).outcome() == []
