@@ -24,7 +24,7 @@ Microseconds are from `perf` and single runs of 3 s, and are only good for their
 A connection with 16 in flight has a warm session already. So the statements lose only 1.3 us to a cold one, and all cold state together costs 4.6 us, or an eighth. Much of that is the socket, the inbox and the
 task, which a lane must touch too. Much of the remainder was not the session at all, but the stack that each transaction kept while it waited for its pages.
 
-The pipelined client lost in other ways. Its 16 transactions waited for pages 2.6 times, since the lookahead ended after 48 statements, often inside a transaction that held locks. A time slice of 250 us ended inside one too.
+The pipelined client lost in other ways. On the standard rig its 16 transactions waited for pages 2.6 times, since the lookahead ended after 48 statements, often inside a transaction that held locks. A time slice of 250 us ended inside one too.
 And its answers left in pieces, at 10 us for each message, so that its next requests came in pieces.
 
 ## What each change gained
@@ -37,7 +37,7 @@ And its answers left in pieces, at 10 us for each message, so that its next requ
 | **All three** | **0.89 ± 0.07** | **0.80 ± 0.08** |
 
 Only the first is established by itself. The second took the client's own time from 4.0 us to 3.5 and 2.6. Holding an answer for 1, 3 or 9 ms at most gave 11.9, 13.4 and 15.3 records in a batch, at the same cost.
-With all three, waits for locks fell from 1.7 and 6.5 in 1,000 transactions to 0.1 and 0.7. The third is kept for the last of those: without it they were 0.1 and 1.5.
+With all three, waits for locks fell from 1.7 and 6.5 in 1,000 transactions to 0.1 and 0.7. With the first alone they were 0.1 and 1.5.
 
 | Later changes | Load | Gain |
 |---|---|---|
@@ -49,7 +49,15 @@ With all three, waits for locks fell from 1.7 and 6.5 in 1,000 transactions to 0
 
 Those last two were measured with records on the heap. The primary's allocator gives free memory back at once, so each burst of records cost calls of `madvise` and page faults, 3.5% in a profile. They now come from a list of spares.
 
-One client alone did 1.06 ± 0.05 and 1.02 ± 0.06 times the rate of a third program, with the first changes and without any.
+Before the `FetchQueue`, one client alone did 1,500 a second with these changes and without them.
+
+## Places for distant pages
+
+Between machines a miss took 10 ms, and 4,096 clients behind gateways stopped at 77,000 a second, with the workers half idle. That is the `Turnstile`'s 128 places on each of six workers, divided by 10 ms.
+A record that waits holds no lock and no stack, so only the cache limits how many may. Places are now added while the worker is idle and most of those inside are such records, up to 1,024, or one for each 32 KiB of the worker's share of the cache.
+The older rule for adding places takes a quarter away at each busy moment, and would have settled near 24 on a worker that is half busy. This one takes two away, and adds sixteen.
+
+The kernel here cannot delay packets, so we stopped the memory nodes for 6 ms in every 8. One worker with 700 clients then did 1.45 ± 0.19 times the rate, on cores that were heavily shared. It has not been measured between machines.
 
 ## What was not taken
 

@@ -183,7 +183,12 @@ void Reception::see_off(io::Socket& socket) {
     sessions_.cancel(*key);
 }
 
-void Reception::fetch_pages(sql::Engine& engine) { fetches_[io::worker_index()].run(engine.database()); }
+void Reception::fetch_pages(sql::Engine& engine) {
+  const size_t worker = io::worker_index();
+  turnstiles_[worker].set_room_in_cache(txn::FetchQueue::room_in_cache_of(engine.database()) /
+                                        fetches_.size());
+  fetches_[worker].run(engine.database());
+}
 
 void Reception::acknowledge_commits(sql::Engine& engine) {
   acknowledgements_[io::worker_index()].run(engine.database());

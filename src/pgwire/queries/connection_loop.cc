@@ -20,14 +20,16 @@ void ConnectionLoop::run(io::StackPool& stacks, txn::FetchQueue& fetches) {
     const auto work = [&] {
       if (!std::exchange(is_queued, false)) {
         note_arrival(received);
-        is_queued = received.ok() && connection_.try_to_queue_record(fetches);
+        is_queued = received.ok() && pass_ && connection_.try_to_queue_record(fetches);
       }
       if (!is_queued) serve_requests();
     };
     do {
       if (is_queued) {
+        pass_->set_waits_for_pages(true);
         connection_.await_pages();
         preload_object(*this);
+        pass_->set_waits_for_pages(false);
       }
       if (!stacks.try_run(work)) work_on_own_stack(work);
     } while (is_queued);

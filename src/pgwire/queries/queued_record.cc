@@ -9,7 +9,7 @@
 namespace spillway::pgwire {
 namespace {
 
-constexpr size_t most_spare_rooms = 256;
+constexpr size_t most_spare_rooms = 1024;
 
 struct alignas(QueuedRecord) Room {
   std::array<std::byte, sizeof(QueuedRecord)> bytes;

@@ -115,6 +115,18 @@ bool Turnstile::may_refuse(const Pass& pass, io::Instant now) {
   return true;
 }
 
+// Each review is one sample of whether the worker is idle. The steps balance when one in nine finds it so.
+void Turnstile::review_places_for_misses(bool is_idle) {
+  constexpr size_t step_up = 16;
+  constexpr size_t step_down = 2;
+  const size_t most = std::clamp(room_in_cache_, places, most_places_with_misses) - places;
+  if (!is_idle) {
+    places_for_misses_ -= std::min(places_for_misses_, step_down);
+  } else if (!has_free_place() && std::cmp_greater(2 * waiting_for_pages_, taken_)) {
+    places_for_misses_ = std::min(places_for_misses_ + step_up, most);
+  }
+}
+
 void Turnstile::review_places() {
   const io::Instant asked = io::now();
   io::yield();
@@ -126,6 +138,7 @@ void Turnstile::review_places() {
   } else {
     added_places_ = added_places_ * 3 / 4;
   }
+  review_places_for_misses(now - asked < busy_delay);
   let_in();
   if (!is_line_stuck || now < next_call_) return;
   next_call_ = now + time_between_calls;

@@ -13,6 +13,8 @@
 //   G6. Whoever has waited for its queue timeout is refused. That costs the worker more than a payment, and
 //       the client comes back at once, so with a short timeout refusals would crowd all work out. Beyond a
 //       certain rate they therefore come later, but never after `latest_refusal`.
+//   G7. Distant memory nodes would leave the worker idle too. So places are added while it is idle and most of
+//       those inside wait for pages, as far as the cache has room for those. They go while it is busy.
 // Any thread may read its counters.
 #pragma once
 
@@ -28,6 +30,7 @@ namespace spillway::pgwire {
 class alignas(cache_line_bytes) Turnstile {
  public:
   static constexpr size_t places = 128;
+  static constexpr size_t most_places_with_misses = 1024;
   static constexpr io::Duration patience = std::chrono::milliseconds(100);
   // A line that is this long is no accident of timing: the worker has more clients than it can serve.
   static constexpr io::Duration wait_under_overload = std::chrono::milliseconds(10);
@@ -48,6 +51,8 @@ class alignas(cache_line_bytes) Turnstile {
     io::Duration time_in_line() const { return time_in_line_; }
     bool is_refused() const { return is_refused_; }
     void set_waits_for_client(bool waits);
+    // Around a wait in which it holds no lock and no stack (G7).
+    void set_waits_for_pages(bool waits) { turnstile_.waiting_for_pages_ += waits ? 1 : -1; }
 
    private:
     friend class Turnstile;
@@ -66,6 +71,8 @@ class alignas(cache_line_bytes) Turnstile {
     io::Wakeup called_;
   };
 
+  // The cache has room for the pages of so many of this worker's transactions.
+  void set_room_in_cache(size_t transactions) { room_in_cache_ = transactions; }
   size_t taken_places() const { return taken_; }
   bool is_overloaded() const {
     return !line_.empty() && line_.first()->since_ + wait_under_overload <= io::now();
@@ -75,16 +82,20 @@ class alignas(cache_line_bytes) Turnstile {
   Counter abandoned;  // Those whose clients hung up in the line.
 
  private:
-  bool has_free_place() const { return taken_ < places + added_places_; }
+  bool has_free_place() const { return taken_ < places + added_places_ + places_for_misses_; }
   void let_in();
   bool may_refuse(const Pass& pass, io::Instant now);
   void review_places();
+  void review_places_for_misses(bool is_idle);
 
   io::IntrusiveList<Pass> line_;
   io::IntrusiveList<Pass> passes_;  // Those with a place, oldest first.
   size_t taken_ = 0;
   size_t waiting_for_client_ = 0;
   size_t added_places_ = 0;
+  ptrdiff_t waiting_for_pages_ = 0;
+  size_t places_for_misses_ = 0;
+  size_t room_in_cache_ = 0;
   io::Instant next_call_;  // Of those who have waited long, so that they look whether they are cancelled.
   io::Instant refusals_paid_until_;
   Pass* reviewer_ = nullptr;  // The one in the line that has a timer. The others sleep until they are called.

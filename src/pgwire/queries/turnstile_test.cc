@@ -31,6 +31,37 @@ TEST(Turnstile, OnlySoManyAreInsideAndTheRestFollowInOrder) {
   });
 }
 
+// Of 2,000 clients that each keep waiting 5 ms with a pass, on a worker that is idle.
+size_t most_inside(bool they_wait_for_pages, size_t room_in_cache) {
+  io::Simulation simulation(1);
+  size_t most = 0;
+  simulation.run([&] {
+    Turnstile turnstile;
+    turnstile.set_room_in_cache(room_in_cache);
+    io::TaskGroup crowd(simulation.environment());
+    for (size_t client = 0; client < 2000; ++client) {
+      crowd.spawn([&] {
+        for (int round = 0; round < 15; ++round) {
+          Turnstile::Pass pass(turnstile);
+          most = std::max(most, turnstile.taken_places());
+          if (they_wait_for_pages) pass.set_waits_for_pages(true);
+          io::sleep_for(5ms).ignore();
+          if (they_wait_for_pages) pass.set_waits_for_pages(false);
+        }
+      });
+    }
+    crowd.join();
+  });
+  return most;
+}
+
+TEST(Turnstile, WaitsForDistantPagesAddPlacesAsFarAsTheCacheHasRoom) {
+  EXPECT_EQ(most_inside(/*they_wait_for_pages=*/true, 1'000'000), Turnstile::most_places_with_misses);
+  EXPECT_EQ(most_inside(/*they_wait_for_pages=*/true, 300), 300);
+  EXPECT_EQ(most_inside(/*they_wait_for_pages=*/true, 10), Turnstile::places);
+  EXPECT_EQ(most_inside(/*they_wait_for_pages=*/false, 1'000'000), Turnstile::places);
+}
+
 TEST(Turnstile, ThoseWhoStayLongDelayOthersOnlyOnce) {
   io::Simulation simulation(1);
   simulation.run([&] {

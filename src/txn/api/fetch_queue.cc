@@ -75,6 +75,11 @@ void FetchQueue::run(Database& database) {
   }
 }
 
+size_t FetchQueue::room_in_cache_of(Database& database) {
+  Transaction transaction(database, Confirmation::deferred);
+  return Housekeeping::session_of(transaction).context().pool().reservable_frames();
+}
+
 void FetchQueue::add(FetchRequest& request) {
   request.is_queued_ = true;
   requests_.push_back(request);

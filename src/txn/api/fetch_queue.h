@@ -62,6 +62,8 @@ class alignas(cache_line_bytes) FetchQueue {
  public:
   // The queue's own task. It returns once that is cancelled. The queue takes requests only meanwhile.
   void run(Database& database);
+  // For how many waiting requests the cache has room, over all workers. Most get only slices.
+  static size_t room_in_cache_of(Database& database);
 
  private:
   friend class FetchRequest;
