@@ -89,18 +89,18 @@ sql::Failure apply(const Startup& startup, sql::Settings& settings) {
 }  // namespace
 
 Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_acceptor,
-                     io::WorkerSet& workers)
-    : workers_(workers),
+                     io::Environment& environment)
+    : workers_(environment),
       options_(std::move(options)),
       tls_(std::move(tls_acceptor)),
       authenticator_(options_),
       large_message_budget_(options_.large_message_budget_bytes),
-      sessions_(options_.max_connections),
-      turnstiles_(workers.worker_count()),
-      acknowledgements_(workers.worker_count()),
-      fetches_(workers.worker_count()) {
-  while (stacks_.size() < workers.worker_count())
-    stacks_.emplace_back(std::max(pooled_stacks / workers.worker_count(), fewest_stacks_of_a_worker));
+      sessions_(environment, options_.max_connections),
+      turnstiles_(environment.worker_count()),
+      acknowledgements_(environment.worker_count()),
+      fetches_(environment.worker_count()) {
+  while (stacks_.size() < environment.worker_count())
+    stacks_.emplace_back(std::max(pooled_stacks / environment.worker_count(), fewest_stacks_of_a_worker));
 }
 
 bool Reception::wait_for_place(absl::FunctionRef<bool()> lacks_sockets) {

@@ -31,7 +31,7 @@ namespace spillway::pgwire {
 
 class Reception {
  public:
-  Reception(ServerOptions options, std::optional<io::TlsContext> tls, io::WorkerSet& workers);
+  Reception(ServerOptions options, std::optional<io::TlsContext> tls, io::Environment& environment);
 
   // Call it before receive() is called for a socket. False if there is no room for that.
   bool wait_for_place(absl::FunctionRef<bool()> lacks_sockets);

@@ -248,7 +248,8 @@ TEST(Limits, WhatSessionsKeepDoesNotUseUpTheShareOfThoseWhoLogIn) {
 }
 
 TEST(Limits, AReadOnlyUserLeavesHalfOfThePlacesToOthers) {
-  Sessions sessions(103);
+  io::Simulation simulation(1);
+  Sessions sessions(simulation.environment(), 103);
   const auto places_of = [&](const sql::User& user) {
     int count = 0;
     while (sessions.enter(user)) ++count;

@@ -21,7 +21,7 @@ std::optional<CancelKey> Sessions::enter(const sql::User& user, IdRange ids,
   const ChargedTo nobody(nullptr);  // The tables belong to all.
   const size_t reserved =
       user.access == sql::Access::administrator ? 0 : std::min(reserved_places, limit_ / 2);
-  const auto secret = load<int32_t>(io::secret_random_bytes(sizeof(int32_t)).data());
+  const auto secret = static_cast<int32_t>(environment_.random());
   const std::scoped_lock lock(mutex_);
   if (entries_.size() + reserved >= limit_) return std::nullopt;
   if (earlier && entries_.contains(earlier->backend_id)) return std::nullopt;

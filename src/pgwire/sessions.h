@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "io/environment.h"
 #include "pgwire/queries/connection.h"
 #include "sql/types/hash_table.h"
 
@@ -12,7 +13,7 @@ namespace spillway::pgwire {
 
 class Sessions {
  public:
-  explicit Sessions(size_t limit) : limit_(limit) {}
+  Sessions(io::Environment& environment, size_t limit) : environment_(environment), limit_(limit) {}
 
   // Takes a place, if one is free, until leave(). The last few are the administrator's, who must be
   // able to get in and drop whoever has taken the others. A read-only user may have half of the places that
@@ -45,6 +46,7 @@ class Sessions {
 
   std::optional<CancelKey> enter(const sql::User& user, IdRange ids, std::optional<CancelKey> earlier);
 
+  io::Environment& environment_;
   const size_t limit_;
   mutable std::mutex mutex_;
   sql::HashMap<int32_t, Entry> entries_;

@@ -1,6 +1,5 @@
 #include "pgwire/trunk/continuation.h"
 
-#include "io/crypto.h"
 #include "pgwire/trunk/fields.h"
 #include "pgwire/trunk/outcome.h"
 #include "pgwire/trunk/summary.h"
@@ -143,7 +142,7 @@ Result<Ticket> issue_ticket(const Stream& stream, const sql::User& user, const T
   Ticket ticket{.gateway = stream.trunk().gateway(),
                 .trunk = stream.trunk().index(),
                 .stream = stream.id(),
-                .session = load<SessionId>(io::secret_random_bytes(sizeof(SessionId)).data()),
+                .session = SessionId{term.environment.random()},
                 .client = stream.origin.address};
   std::optional<sql::Role> role;
   if (!user.is_administrator()) {

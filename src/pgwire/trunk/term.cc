@@ -5,7 +5,8 @@
 namespace spillway::pgwire::trunk {
 
 Term::Term(io::Environment& environment, sql::Engine& engine, const Signer& signer, Handlers handlers)
-    : engine(engine),
+    : environment(environment),
+      engine(engine),
       signer(signer),
       handlers(std::move(handlers)),
       lineage(txn::DatabaseParts::lineage_of(engine.database())),

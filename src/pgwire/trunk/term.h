@@ -33,6 +33,7 @@ struct Term {
 
   Lsn durable_end() const;
 
+  io::Environment& environment;
   sql::Engine& engine;
   const Signer& signer;
   const Handlers handlers;
