@@ -151,6 +151,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 counters, commit_p99_ms, outlined_pages, verified_pages,
                                                 memory_links, log_links, store_links, removed_nodes,
                                                 roster_size, orders, locks, forgotten_nodes, free_disk_bytes,
-                                                capacity, is_warm, backlog, is_abridged, clients, slots, handover)
+                                                capacity, is_warm, backlog, is_abridged, clients, slots,
+                                                handover)
 
 }  // namespace spillway::cluster

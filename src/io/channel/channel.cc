@@ -106,6 +106,9 @@ void Channel::write_queued_messages() {
   ByteQueue batch;
   // Unbounded: it waits for work.
   while (has_outgoing_.wait(no_deadline).ok()) {
+    if (new_worker_.load(std::memory_order_relaxed) != SIZE_MAX) [[unlikely]] {
+      return writer_.spawn_on(new_worker_.exchange(SIZE_MAX), [this] { write_queued_messages(); });
+    }
     set_hurried(is_hurried_.load(std::memory_order_relaxed));
     if (!is_hurried()) yield_until_end_of_turn();
     has_outgoing_.reset();

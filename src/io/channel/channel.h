@@ -68,6 +68,8 @@ class Channel {
   // For a sender that makes its own batches. Its messages then leave before the worker's other tasks run,
   // and not at the end of a turn (TP4 in io/tasks/priority.h).
   void hurry() { is_hurried_ = true; }
+  // From the next message on, sending is cheapest on that worker.
+  void move_to(size_t worker) { new_worker_ = worker; }
 
   // Waits until the queue has been handed to the socket.
   Status flush(Deadline deadline);
@@ -107,6 +109,7 @@ class Channel {
   std::atomic<size_t> queued_bytes_ = 0;  // Includes those that are being written.
   std::atomic<bool> open_ = true;
   std::atomic<bool> is_hurried_ = false;
+  std::atomic<size_t> new_worker_ = SIZE_MAX;
   Status failure_;
   WaitQueue waiting_for_progress_;
   Wakeup has_outgoing_;

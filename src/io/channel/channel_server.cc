@@ -70,12 +70,7 @@ void ChannelServer::serve(Service service, Handler handler, ChannelLimits limits
 }
 
 void ChannelServer::serve_on(size_t worker, Service service, Handler handler, ChannelLimits limits) {
-  serve_on([worker] { return worker; }, service, std::move(handler), limits);
-}
-
-void ChannelServer::serve_on(std::function<size_t()> choose_worker, Service service, Handler handler,
-                             ChannelLimits limits) {
-  add_offer(service, {std::move(handler), limits, std::move(choose_worker)});
+  add_offer(service, {std::move(handler), limits, worker});
 }
 
 void ChannelServer::add_offer(Service service, Offer offer) {
@@ -108,7 +103,7 @@ Status ChannelServer::serve_connection(std::unique_ptr<Socket> socket) {
     return {};
   }
   const Offer& offer = *find_offer(caller.service);
-  return run_task(environment_, offer.choose_worker ? offer.choose_worker() : worker_index(), [&] {
+  return run_task(environment_, offer.worker.value_or(worker_index()), [&] {
     Channel channel(environment_, std::move(socket), offer.limits, caller.principal);
     offer.handler(channel);
     return channel.flush(after(farewell_time_limit));

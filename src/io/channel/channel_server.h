@@ -40,9 +40,6 @@ class ChannelServer {
   void serve(Service service, Handler handler, ChannelLimits limits = {});
   // The same, but every channel of the service lives on the given worker.
   void serve_on(size_t worker, Service service, Handler handler, ChannelLimits limits = {});
-  // Or on the one that the function gives, which is called once before each call of the handler.
-  void serve_on(std::function<size_t()> choose_worker, Service service, Handler handler,
-                ChannelLimits limits);
   // Lets the primary offer this node a way around a cut link (io/detour.h).
   void accept_tunnels() { add_offer(Service::tunnel, {}); }
   void stop() { tasks_.cancel_and_join(); }
@@ -53,7 +50,7 @@ class ChannelServer {
   struct Offer {
     Handler handler;
     ChannelLimits limits;
-    std::function<size_t()> choose_worker;
+    std::optional<size_t> worker;
   };
 
   void add_offer(Service service, Offer offer);

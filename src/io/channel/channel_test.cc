@@ -48,6 +48,7 @@ TEST_P(Channels, MessagesFromManyWorkersArriveWholeAndInEachSendersOrder) {
     for (MessageType sender = 0; sender < workers; ++sender) {
       senders.spawn_on(sender, [&, sender] {
         for (uint64_t number = 0; number < count; ++number) {
+          if (number % 100 == 99) channel->move_to(sender);
           ASSERT_OK(channel->send({sender, bytes_of(number), attachment(number)}, no_deadline));
         }
       });

@@ -6,6 +6,7 @@
 //   TR3. A frame that breaks the protocol ends the connection. What a client sends can end only its own stream.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <string>
@@ -24,12 +25,13 @@ inline constexpr io::Duration longest_silence = std::chrono::seconds(60);
 
 class Trunk : public std::enable_shared_from_this<Trunk> {
  public:
-  Trunk(Term& term, io::Channel& channel, const Hello& hello, uint32_t version)
+  Trunk(Term& term, io::Channel& channel, const Hello& hello, size_t worker)
       : term_(term),
         gateway_(hello.gateway),
         index_(hello.index),
-        version_(version),
+        version_(std::min(hello.newest_version, newest_version)),
         gateway_address_(channel.peer()),
+        worker_(worker),
         channel_(&channel) {}
 
   // Returns when all its sessions have ended. It calls `release` once it no longer uses the channel.
@@ -73,7 +75,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   const uint16_t index_;
   const uint32_t version_;
   const io::Address gateway_address_;
-  const size_t worker_ = io::worker_index();
+  const size_t worker_;
   Outbox outbox_;
   txn::Outcomes::Hold outcomes_;
   std::unordered_map<StreamId, Stream*> streams_;

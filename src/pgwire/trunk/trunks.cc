@@ -43,13 +43,6 @@ Status exchange_heartbeats(io::Channel& channel, io::Instant& last_heard, Strand
 
 void Trunks::listen(io::ChannelServer& server) {
   is_listening_ = true;
-  const auto choose_worker = [this] {
-    const std::scoped_lock lock(mutex_);
-    const auto least =
-        std::ranges::min_element(channels_of_worker_, {}, [](auto& count) { return count.load(); });
-    ++*least;
-    return static_cast<size_t>(least - channels_of_worker_.begin());
-  };
   const auto handle = [this](io::Channel& channel) {
     if (const Status reason = serve(channel); reason.is(Code::invalid_argument)) {
       if (warnings_.allows()) spdlog::warn("refused the gateway at {}: {}", channel.peer(), reason.message());
@@ -57,9 +50,8 @@ void Trunks::listen(io::ChannelServer& server) {
       put_primary_frame(batch, Refusal{reason.message()});
       channel.try_send({.type = batch_message, .payload = batch});
     }
-    --channels_of_worker_[io::worker_index()];
   };
-  server.serve_on(choose_worker, io::Service::trunk, handle, channel_limits);
+  server.serve(io::Service::trunk, handle, channel_limits);
 }
 
 Status Trunks::serve(io::Channel& channel) {
@@ -83,16 +75,29 @@ Status Trunks::serve(io::Channel& channel) {
   return {};
 }
 
+// Each gateway must reach all workers evenly by itself, since the others may be idle.
+size_t Trunks::choose_worker(Key key) const {
+  std::vector<std::pair<size_t, size_t>> own_and_all(environment_.worker_count());
+  for (const auto& [other, trunk] : trunks_) {
+    if (other == key) return trunk->worker();
+    own_and_all[trunk->worker()].first += other.first == key.first ? 1 : 0;
+    ++own_and_all[trunk->worker()].second;
+  }
+  return std::ranges::min_element(own_and_all) - own_and_all.begin();
+}
+
 std::shared_ptr<Trunk> Trunks::start(io::Channel& channel, const Hello& hello, io::Wakeup& released) {
   const std::scoped_lock lock(mutex_);
   if (term_ == nullptr) return nullptr;
-  auto trunk =
-      std::make_shared<Trunk>(*term_, channel, hello, std::min(hello.newest_version, newest_version));
-  std::shared_ptr<Trunk> predecessor = std::exchange(trunks_[{hello.gateway, hello.index}], trunk);
+  const Key key(hello.gateway, hello.index);
+  const size_t worker = choose_worker(key);
+  channel.move_to(worker);
+  auto trunk = std::make_shared<Trunk>(*term_, channel, hello, worker);
+  std::shared_ptr<Trunk> predecessor = std::exchange(trunks_[key], trunk);
   if (predecessor) predecessor->close();
   const std::string name = fmt::format("{:?} at {}", hello.name, channel.peer());
   tasks_->spawn_on(
-      io::worker_index(),
+      worker,
       [this, trunk, predecessor, name, &released]() mutable {
         run(trunk, std::move(predecessor), name, released);
       },

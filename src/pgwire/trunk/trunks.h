@@ -21,10 +21,7 @@ class Trunks {
   // Without `trusts_the_network`, only gateways on this machine are taken.
   // `stranded` may be null.
   Trunks(io::Environment& environment, bool trusts_the_network, std::shared_ptr<StrandedCallers> stranded)
-      : environment_(environment),
-        trusts_the_network_(trusts_the_network),
-        stranded_(std::move(stranded)),
-        channels_of_worker_(environment.worker_count()) {}
+      : environment_(environment), trusts_the_network_(trusts_the_network), stranded_(std::move(stranded)) {}
 
   // The server must be stopped before this is destroyed.
   void listen(io::ChannelServer& server);
@@ -43,6 +40,7 @@ class Trunks {
   using Key = std::pair<GatewayId, uint16_t>;
 
   Status serve(io::Channel& channel);
+  size_t choose_worker(Key key) const;
   // Null if this node does not lead.
   std::shared_ptr<Trunk> start(io::Channel& channel, const Hello& hello, io::Wakeup& released);
   void run(const std::shared_ptr<Trunk>& trunk, std::shared_ptr<Trunk> predecessor, const std::string& name,
@@ -52,7 +50,6 @@ class Trunks {
   io::Environment& environment_;
   const bool trusts_the_network_;
   const std::shared_ptr<StrandedCallers> stranded_;
-  std::vector<std::atomic<size_t>> channels_of_worker_;
   std::atomic<bool> is_listening_ = false;
   io::Event has_term_;
   io::LogThrottle warnings_{std::chrono::seconds(1)};
