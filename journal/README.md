@@ -75,6 +75,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [Which pages does a full memory node get?](admission-to-remote-memory.md) | Those that are missed twice, or all while the hot set moves |
 | [When are a pipeline's pages fetched?](pipeline-prefetch.md) | All at once, before its first statement runs |
 | [How does a gateway find the primary, and what does it know?](gateway.md) | A standby answers its link when it takes over; only offsets and opaque state |
+| [How does a session move to another primary?](trunks.md) | A stream is a socket, places are offsets, and the primary decides from what it has signed |
 | [How does a gateway learn what became of a commit?](commits-in-doubt.md) | From a row that the commit wrote in its own group, with the replies |
 | [How do many transactions in flight share one wait?](no-wait-at-a-sync.md) | Each request leaves its answer with a receipt, and the connection runs on |
 | [Do whole transactions need sessions of their own?](records.md) | No. They are decoded, fetched and answered together, and run on the session of their connection |
