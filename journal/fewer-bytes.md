@@ -62,8 +62,11 @@ The first four rows are single runs of 2 s, with the whole page at the third mis
 | `bank-orders` | 5,729 | 3,583 | 4.79 | 4.92 | 25,900 | 27,200 |
 | `interactive` | 1,479 | 1,027 | 1.95 | 1.97 | 41,900 | 38,200 |
 
-Like runs differed by up to 20%, so no rate shows a gain or a loss. `interactive` was lower in both series that we ran, and deserves a quiet machine.
-The price is 1 to 3% more fetches, and 15% more while a hot set moves.
+Like runs differed by up to 20%, so no rate shows a gain or a loss. The price is 1 to 3% more fetches, and 15% more while a hot set moves.
+
+`interactive` may have lost something. It was lower in all three series of whole runs, by 25% in the last, on a machine so busy that like runs differed twofold.
+In 70 alternating turns on a busy machine its rate was 1.01 of the old one, give or take 0.08. There is a cause to suspect: 0.8% of its commits now fetch a leaf again, under their locks,
+where 0.03% did. Another transaction has replaced a slice that they had read. That should grow rarer as the data grows. Replacing only slices that have been changed, and widening the others, may end it, and was not tried.
 
 ## Tried, and not kept: only the bytes that a statement touches
 
