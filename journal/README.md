@@ -209,6 +209,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [What the sizing guide rests on](sizing-measurements.md)
 - [The main job's results, run by run](results-over-time.md)
 - [The threads behind the log](log-threads.md)
+- [What the nodes behind the primary carry, and what a storage node costs](floors-behind-the-primary.md)
+- [A standby that replays without a barrier, and a takeover that finds it behind](replay-without-a-barrier.md)
 - [Winning back what the log's own thread cost](winning-back-the-log-thread.md)
 - [Workloads other than the yardstick](other-workloads.md)
 - [The engine without SQL](engine-benchmark.md)

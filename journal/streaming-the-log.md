@@ -39,6 +39,8 @@ Offered that rate, both designs filled the 12 cores, and carried 168 MB/s before
 The thread that streams took 0.75 us for a payment on each keeper, with the pauses. At that cost it would be full at 360 MB/s.
 
 ## What was not done
+[A later entry](floors-behind-the-primary.md) has the rates on 32 cores, and does the last two of these.
+
 - **A cache of 1 GiB.** An earlier prototype had one, and its stores still fell behind together at 211 MB/s. It would also break a storage node's bound on memory (M2).
 - **A queue for each shard.** An excerpt would then be out of the log's order, on which the placement's records depend.
 - **Replay without a barrier.** The lanes still meet after each step. In the runs above, the thread that parses was 70% busy and the other lanes 42%, and the standby's memory nodes took as much CPU as it did.

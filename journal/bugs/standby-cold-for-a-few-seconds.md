@@ -7,6 +7,8 @@ Found by reading, after the standby's replay was measured at 1.4 times the targe
 A takeover waited 3 s for the replay. It then threw away the directory and the cache, which costs minutes of slow service.
 
 ## Fix
+The wait of a minute that this entry describes broke W4, and [has been replaced](../replay-without-a-barrier.md#a-takeover-that-finds-the-standby-behind). FT7 stays.
+
 The takeover waits while the mean pace is at least 1 MiB a second and would finish within a minute (FO4). That time does not count against the takeover's own limit.
 
 The first version judged each half second by itself, and gave up in the test when one batch was late. So a standby that has gained may now stand still for 2 s.
