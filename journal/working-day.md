@@ -15,6 +15,28 @@ a virtual machine with 32 EPYC cores. Latencies count from when a payment was du
 the host withheld, during the job and its preparation. A flood lasts 5 s, and its time is that of 10,000 requests. The time of
 a refill includes 2 s of the benchmark's own pauses.
 
+## With enough connections, and a thirtieth for long work
+
+The runs further down had 512 connections, so much of their p99 was pgbench's own queue. The benchmark now has connections for 20 ms of traffic, and also reports latency from when a payment was sent.
+`--clients 512` gives the old setting. Very long work now gets a thirtieth of a busy worker instead of a quarter (K9). A prototype of that raised the commits for each second of CPU time beside reports from 0.84 to 0.98 of those without.
+Logins, and work that a payment waits for, keep the quarter.
+
+    bench/working_day/run --scale 2048 --rates 100000 --no-alone --seconds 3 --rows 1000000 --report-rows 5000000 --log-folder /dev/shm
+
+Each column is one run on 32 cores, of which **the host withheld 2 to 7**. The second had the quarter, and the log on the pages' disk. The figures are the p99 in ms from when a payment was due, and in brackets from when it was sent.
+
+| Beside | A thirtieth, and the log in RAM | A quarter, and one disk |
+|---|---|---|
+| Nothing | 17 (16) | 14 (14) |
+| 30 reports | 17 (16) | 15 (14) |
+| Scans and sorts | 399 (20) | 13 (13) |
+| A backup | 14 (13) | 16 (16) |
+| COPY | 9 (8) | 1,006 (22) |
+| CREATE INDEX | 34 (15), and one wait of 720 | Not run |
+
+So **the target of 10 ms was not shown**, even beside nothing. COPY suggests that a disk for the log helps. The thirtieth shows no gain here, and we do not know why the scans were worse.
+All jobs at once had not ended when the run's time did. A build still pauses writers if it keeps losing ground.
+
 ## At 120,000 payments a second
 
     bench/working_day/run --scale 2048 --rates 120000 --no-alone --seconds 3 --rows 1000000 --report-rows 5000000 \
