@@ -49,6 +49,6 @@ A resumption takes about 120 us of CPU time, of which about half goes to mapping
 ## What failed
 
 - **Trunks went to the worker with the fewest of all.** With four gateways of which one was busy, two workers were 70% busy and did 27,000 a second, against 54,000 with one gateway. The likely cause was that both of its trunks had the same worker.
-  The choice now waits for `Hello` and counts that gateway's trunks first.
+  The choice now waits for `Hello` and counts that gateway's trunks first. The workers were then 96% busy, at a ratio of 0.69 ± 0.05, in a series in which the machine was slower and direct clients took 77 us.
 - **Letting the trunk's tasks go first,** as [the links to memory nodes](links-go-first.md) do. Two series gave ratios from 0.88 to 1.19 with errors of 0.1 to 0.15, and disagreed on the order. The machine was too noisy to tell, so it is not done.
 - **Letting the order to take over go before the ending sessions.** With 9,000 sessions that gap was 266 and 194 ms without, and 148 and 197 ms with it. It was left out.
