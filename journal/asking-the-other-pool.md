@@ -23,14 +23,20 @@ A whole page is 50 times a slice, so the link between the zones is the next limi
 ## Stalls
 
 A percentile of the round trips would count the primary's own stalls against the nodes whose links share that worker. So an answer counts as stalled only if it is still missing at a second look, as for lateness, but after 4 ms instead of 20.
-A node stutters when such answers fill 8% of the time beyond three times the median of all nodes. One stall counts for 20 ms at most, so a single freeze leaves no mark. A node that stutters is treated like a slow one: raced at once, and left out after 5 s.
+A node stutters when such answers fill 15% of the time beyond three times the median of all nodes. One stall counts for 20 ms at most, so a single freeze leaves no mark. A node that stutters is treated like a slow one: raced at once, and left out after 5 s.
+
+The bar was first 8%. Then a run between machines, from before this change, showed the opposite fault. On hosts that paused their guests, nodes were left out as flapping 15 times in 20 minutes, even with no load, and each refill halved the rate.
+So the bar rose, a stutter earns no penalty for flapping, and a hiccup earns a quarter of what it did. That run was not repeated.
 
 ## Numbers
 
-On [the rig of the handovers](lead-follows-service.md#numbers), one run each.
+On [the rig of the handovers](lead-follows-service.md#numbers), one run each, with the bar at 8%.
 
 | Fault | 0.4.0 | Now |
 |---|---|---|
 | One node of four pauses for 15 ms in every 30 | p99 18 ms, and `status` says Healthy | p99 4.5 ms, 15 in the first second, and `status` names it |
 | One node of four dies | | p99 4.9 ms, and no read from storage |
 | All four die, in the 2 s before the handover | 17% of the load | All of it, with p99 36 and 4 ms. This is what the other pool gains alone |
+
+In the table of limits, with two pools of sixteen on 12 cores, three killed nodes left 0.15% of the misses to storage, and nobody waited 0.2 s. The row of the stuttering node missed its limit: p99 was 20 ms against 17, and had been normal until the node was left out.
+Pings may have shown too little of its stalls, so that it came back. They are now five times as frequent, but the row has not been run again.

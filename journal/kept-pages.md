@@ -34,6 +34,9 @@ The owners of the slots are in a table of their own. In the slots, a start would
 | As for any new incarnation: disown all copies, and adopt what the node lists | It needs no change. But a list of 8 million pages takes 16 s, in which all misses go to storage and no redo follows the copies. It remains the fallback |
 | **The welcome names the incarnation whose pages were kept** | Chosen. The holders stay valid, and those of pages that have missed redo were cleared when it could not be sent |
 
+Nodes that restart together come back one by one. At first the refill took the first for the home of all pages, and sent it the others' from storage: a test whose two nodes were 40 ms apart moved them all.
+So a node that keeps its pages stays their home for 5 s after its connection has ended, as a late one does.
+
 ## When they go
 
 Kept memory that nobody frees is lost to the machine until it reboots. So the flag is off by default, and each owner frees it: `down`, `drain-memory --dir`, a start without the flag, SIGQUIT and `--free-memory`.

@@ -11,7 +11,8 @@ constexpr double half_life_s = 15;
 constexpr double penalty_to_leave = 16;
 constexpr double penalty_to_return = 8;
 constexpr double greatest_penalty = 30;
-constexpr double penalty_for_a_hiccup = 0.5;
+// A busy host pauses its guests for some 30 ms once or twice a second. That must not cost a node its pages.
+constexpr double penalty_for_a_hiccup = 0.125;
 constexpr double penalty_for_a_late_second = 4;
 
 static_assert(2 * FlapDamper::penalty_for_reconnection < penalty_to_leave, "FD1");

@@ -19,8 +19,10 @@ constexpr int smoothing = 16;
 // With the second look, that is the slow margin.
 constexpr io::Duration shortest_stall = slow_margin - second_look;
 constexpr double memory_of_stalls_s = 2;
-constexpr double share_of_a_stutter = 0.08;
-constexpr double share_that_ends_a_stutter = 0.03;
+constexpr io::Duration calm_that_ends_a_stutter = 500ms;
+// With less, one node of sixteen delays under 1% of the misses, which is not worth its pages.
+constexpr double share_of_a_stutter = 0.15;
+constexpr double share_that_ends_a_stutter = 0.07;
 
 }  // namespace
 
@@ -38,6 +40,8 @@ void HealthMonitor::judge(io::Instant now, std::optional<io::Instant> oldest_req
   is_slow_ = round_trip_ > usual + (is_slow_ ? slow_margin / 2 : slow_margin);
   stalled_share_ *=
       std::max(0.0, 1 - io::to_seconds(now - std::exchange(judged_at_, now)) / memory_of_stalls_s);
+  if (stall_.is_confirmed) stalled_at_ = now;
+  if (now > stalled_at_ + calm_that_ends_a_stutter) stalled_share_ = 0;
   stutters_ = stalled_share_ > typical_multiple * typical_stalled_share +
                                    (stutters_ ? share_that_ends_a_stutter : share_of_a_stutter);
 

@@ -23,7 +23,8 @@ class HealthMonitor {
   void judge(io::Instant now, std::optional<io::Instant> oldest_request, io::Duration typical_round_trip,
              double typical_stalled_share = 0);
 
-  bool is_late() const { return overdue_.is_confirmed || is_slow(); }
+  bool is_late() const { return is_away() || stutters_; }
+  bool is_away() const { return overdue_.is_confirmed || is_slow_; }
   bool is_slow() const { return is_slow_ || stutters_; }  // Beside the other nodes.
   // When judge() may next come to another verdict, if no reply arrives.
   io::Deadline next_judgement() const { return std::min(overdue_.next_look, stall_.next_look); }
@@ -45,6 +46,7 @@ class HealthMonitor {
   Lateness overdue_;
   Lateness stall_;
   io::Instant judged_at_;
+  io::Instant stalled_at_;
   double stalled_share_ = 0;  // Smoothed too.
   bool is_slow_ = false;
   bool stutters_ = false;

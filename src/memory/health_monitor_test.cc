@@ -56,7 +56,7 @@ HealthMonitor after_stalls(io::Duration stall, io::Duration period, double typic
 }
 
 TEST(HealthMonitor, ANodeThatKeepsStallingIsLateAlthoughItsMeanIsGood) {
-  for (const auto& [stall, period] : {std::pair(15ms, 100ms), std::pair(15ms, 30ms)}) {
+  for (const auto& [stall, period] : {std::pair(18ms, 80ms), std::pair(15ms, 30ms)}) {
     const HealthMonitor monitor = after_stalls(stall, period);
     EXPECT_LT(monitor.round_trip(), 6ms);
     EXPECT_TRUE(monitor.is_slow());
@@ -65,8 +65,9 @@ TEST(HealthMonitor, ANodeThatKeepsStallingIsLateAlthoughItsMeanIsGood) {
 
 TEST(HealthMonitor, ButNotForShortOrRareStallsOrOnesThatAllNodesHave) {
   EXPECT_FALSE(after_stalls(4ms, 10ms).is_slow());
+  EXPECT_FALSE(after_stalls(30ms, 250ms).is_slow());
   EXPECT_FALSE(after_stalls(900ms, 2500ms).is_slow());
-  EXPECT_FALSE(after_stalls(15ms, 100ms, /*typical_share=*/0.1).is_slow());
+  EXPECT_FALSE(after_stalls(18ms, 80ms, /*typical_share=*/0.1).is_slow());
 }
 
 TEST(HealthMonitor, ANodeFarSlowerThanTheRestIsLateUntilItIsFastAgain) {

@@ -93,6 +93,7 @@ void Link::keep_connected() {
     address_changed_ = false;
     const std::optional<io::Address> target = address();
     if (!target) {
+      set_steady(false);
       has_work_.wait(io::no_deadline).ignore();  // Unbounded: it waits for a node to be given this link.
       continue;
     }
@@ -123,6 +124,7 @@ Status Link::connect_and_serve(const io::Address& address) {
   if (++connections_ > 1) penalties_ += FlapDamper::penalty_for_reconnection;
   set_health(is_flapping_ ? Health::late : Health::up);
   set_steady(!is_flapping_);
+  if (keeps_pages_) ++context_.layout_changes;  // It may have stayed steady, but has copies to be listed.
   is_silent_ = false;
   attempted_.set();
 
@@ -153,6 +155,7 @@ Status Link::greet(io::Channel& channel, io::Deadline deadline) {
   // to storage, and no redo would follow them, until the inventory had listed them again.
   const std::optional<Incarnation> known = std::exchange(incarnation_, welcome.incarnation);
   if (known != welcome.incarnation && known != welcome.predecessor) holder_ = holder().next_life();
+  keeps_pages_ = welcome.keeps_pages != 0;
   note_occupancy(welcome.occupancy);
   spdlog::debug("memory node {} is up, with {} pages", channel.peer(), welcome.occupancy.held_pages);
   return {};
@@ -160,7 +163,9 @@ Status Link::greet(io::Channel& channel, io::Deadline deadline) {
 
 void Link::abandon_requests() {
   set_health(Health::down);
-  set_steady(false);
+  // Nodes that restart together come back one by one. The first would be sent all the others' pages from storage.
+  const bool is_expected_back = keeps_pages_ && !is_leaving_ && io::now() < last_in_time_ + lateness_limit;
+  if (!is_expected_back) set_steady(false);
   is_silent_ = true;
   outbox_.close();
   abandon_deferred_fetches();
@@ -240,8 +245,8 @@ void Link::judge_health(io::Instant now) {
   const auto oldest = unanswered_.empty() ? std::nullopt : std::optional(unanswered_.front().made_at);
   monitor_.judge(now, oldest, context_.typical_round_trip, context_.typical_stalled_share);
   stalled_share_.store(monitor_.stalled_share(), std::memory_order_relaxed);
-  if (monitor_.is_late() && !late_since_) late_since_ = now;
-  if (!monitor_.is_late() && late_since_) {
+  if (monitor_.is_away() && !late_since_) late_since_ = now;
+  if (!monitor_.is_away() && late_since_) {
     penalties_ += FlapDamper::penalty_for_lateness(now - *late_since_);
     late_since_.reset();
     watched_until_ = now + watch_after_lateness;

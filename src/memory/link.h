@@ -72,7 +72,8 @@ class Link {
 
   Health health() const { return health_; }
   Holder holder() const { return holder_; }
-  // Whether it is connected, and has not been silent, or far slower than the others, for seconds on end.
+  // Whether it is connected, and has not been silent, or far slower than the others, for seconds on end. One
+  // that keeps its pages may also be disconnected for that long.
   bool is_steady() const { return is_steady_; }
   bool is_silent() const { return is_silent_; }                            // See MemberStatus.
   std::optional<Incarnation> incarnation() const { return incarnation_; }  // Only after stop().
@@ -135,6 +136,7 @@ class Link {
 
   // Only for the link's own tasks.
   std::optional<Incarnation> incarnation_;
+  bool keeps_pages_ = false;
   HealthMonitor monitor_;
   std::deque<Request> unanswered_;
   size_t unwritten_ = 0;  // How many at the back of unanswered_ the channel had no room for.

@@ -1,13 +1,14 @@
 // The messages. Sizes in brackets are in bytes, and numbers are little-endian.
 //
 //   Type           From     Payload                                  Attachment
-//   1 hello        primary  protocol version (8 bytes, now 6),       the lineage of its log. The node gives
+//   1 hello        primary  protocol version (8 bytes, now 7),       the lineage of its log. The node gives
 //                           epoch (8)                                up all its pages unless that includes
 //                                                                    them
 //   2 welcome      node     incarnation (8), the one whose pages
 //                           it has kept (8), pages held (8),
 //                           capacity in pages (8), slots touched
-//                           (8), whether it is leaving (8)
+//                           (8), whether it is leaving (8),
+//                           whether it keeps its pages (8)
 //   3 refusal      node     the reason, as text; then it hangs up
 //   4 request      primary  operations; none makes it a ping
 //   5 reply        node     pages held (8), capacity (8), slots      the copies, end to end

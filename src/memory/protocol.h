@@ -21,7 +21,7 @@
 
 namespace spillway::memory {
 
-inline constexpr uint64_t protocol_version = 6;
+inline constexpr uint64_t protocol_version = 7;
 
 // A request ends with the operation that reaches either bound, which bounds its reply too.
 inline constexpr size_t max_request_bytes = 256 * KiB;
@@ -57,6 +57,7 @@ struct Welcome {
   Incarnation incarnation{};
   Incarnation predecessor{};  // Whose pages it has kept, if any.
   Occupancy occupancy;
+  uint64_t keeps_pages = 0;  // When its process ends.
 };
 
 enum class Action : uint8_t {

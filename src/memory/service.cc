@@ -45,7 +45,7 @@ Result<Welcome> Service::greet_guest(const Hello& hello) const {
     return error(Code::invalid_argument, "the primary speaks version {} of the memory protocol; expected {}",
                  hello.version, protocol_version);
   }
-  return Welcome{incarnation_, predecessor_, occupancy()};
+  return Welcome{incarnation_, predecessor_, occupancy(), keeps_pages_};
 }
 
 Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) {
@@ -61,7 +61,7 @@ Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) 
   point_ = {lineage.history, lineage.current(), point_.position};
   awaited_.clear();  // Their redo came over another connection, and some of it may be missing.
   cache_.provenance().incarnation = incarnation_;
-  return Welcome{incarnation_, predecessor_, occupancy()};
+  return Welcome{incarnation_, predecessor_, occupancy(), keeps_pages_};
 }
 
 Status Service::check_epoch(Epoch epoch) {

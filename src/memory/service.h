@@ -31,7 +31,9 @@ struct Reply {
 class Service {
  public:
   Service(Incarnation incarnation, size_t capacity_pages, std::shared_ptr<Segment> segment = nullptr)
-      : incarnation_(incarnation), cache_(capacity_pages, std::move(segment)) {}
+      : incarnation_(incarnation),
+        keeps_pages_(segment != nullptr),
+        cache_(capacity_pages, std::move(segment)) {}
 
   Result<Welcome> greet(const Hello& hello, const log::Lineage& lineage = {});
   Status serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId timeline = {});
@@ -69,6 +71,7 @@ class Service {
   Outcome apply(CheckedPage* copy, const Operation& operation, Guess guess);
 
   const Incarnation incarnation_;
+  const bool keeps_pages_;
   bool is_leaving_ = false;
   PageCache cache_;
   const Incarnation predecessor_ = cache_.provenance().incarnation;

@@ -36,6 +36,39 @@ TEST(MemoryNodeFailure, KeptPagesAreUsedAtOnceAfterARestartOfAllNodes) {
   });
 }
 
+TEST(MemoryNodeFailure, KeptPagesAreNotRefilledElsewhereWhileTheirNodesReturnOneByOne) {
+  SimulatedPool::run({.keeps_memory = true}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.wait_until_balanced());
+    const uint64_t refilled = rig.statistics().refilled_pages;
+    for (size_t node = 0; node < 4; ++node) rig.kill_node(node);
+    for (size_t node = 0; node < 4; ++node) {
+      ASSERT_OK(io::sleep_for(1s));
+      rig.start_node(node);
+    }
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(rig.statistics().refilled_pages, refilled);
+
+    rig.kill_node(0);
+    ASSERT_OK(io::sleep_for(6s));
+    ASSERT_OK(rig.wait_until_balanced());
+    EXPECT_EQ(rig.storage_reads_to_check_all(), 0);
+  });
+}
+
+TEST(MemoryNodeFailure, AMemoryNodeThatPausesBrieflyTwiceASecondKeepsItsPages) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    ASSERT_OK(rig.wait_until_balanced());
+    const uint64_t refilled = rig.statistics().refilled_pages;
+    for (size_t pause = 0; pause < 120; ++pause) {
+      rig.machine(1).pause();
+      ASSERT_OK(io::sleep_for(40ms));
+      rig.machine(1).resume();
+      ASSERT_OK(io::sleep_for(430ms));
+    }
+    EXPECT_EQ(rig.statistics().refilled_pages, refilled);
+  });
+}
+
 TEST(MemoryNodeFailure, KeptPagesThatHaveMissedRedoAreNeverUsed) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     SimulatedPool::run({.seed = seed, .keeps_memory = true}, [](SimulatedPool& rig) {
