@@ -62,3 +62,4 @@ Over 50 turns of 0.35 s each, in random order, a commit with its share of the re
 - An error left at once, and its ReadyForQuery waited behind later commits. A failover in between gave `08007` to the whole pipeline. The simulation found it in 3 of 232 seeds.
 - A session that could not go on got its FATAL before the ReadyForQuery of a commit that had been replayed, so the client took that for failed. This was found by reading.
 - A lost block forgot its isolation level, so a client that retried with ROLLBACK AND CHAIN went on at READ COMMITTED. This was found by reading too.
+- One seed with gateways did not replay exactly. Cancel secrets and session ids came from the system, and their values change the sizes of frames and of redo. We drew them from the environment, and some 40 such seeds then replayed.
