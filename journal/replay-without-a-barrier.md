@@ -18,7 +18,7 @@ Profiles showed the lanes waiting for memory three times for each record: for th
 The two changes were measured together. On 12 cores, which the memory nodes filled, the standby's workers took 8.7 ms of CPU for each MB where they had taken 10.5.
 
 They then replayed 605 and 625 MB/s on 32 cores, and the forwarder's thread was 92 and 96% busy. It parsed each record twice, once to preload its entry.
-Each latch of an outbox also waited for the write before it, to a line that the sender's core had read last. [The table of floors](floors-behind-the-primary.md#rates) has the rate after both were mended.
+Each latch of an outbox also waited for the write before it, to a line that the sender's core had read last. Mending the first took that thread from 0.30 to 0.26 us for a payment, on shared cores. [Another entry](floors-behind-the-primary.md#the-keepers-thread) has what is known of the rate after both.
 
 ## A takeover that finds the standby behind
 W4 promises a commit within 5 s. [An earlier fix](bugs/standby-cold-for-a-few-seconds.md) let a takeover wait up to a minute for a standby that gains, and so broke it.

@@ -17,7 +17,7 @@ Waiting was not enough. The stores fall idle during a takeover, flush everything
 So a keeper now keeps what a standby has read in the last seconds, as it does for a store that lags (FT7).
 
 ## Tests
-`Standbys.ATakeoverWaitsForOneThatIsBehindAsLongAsItGains`.
+`Standbys.OneThatIsBehindLeadsWithinFiveSecondsAndIsWarmIfThatIsEnoughToCatchUp`.
 
 ## Cost
 Clients wait longer for a standby that is far behind, up to a minute. Nothing changes for one that is current.
