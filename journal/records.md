@@ -49,7 +49,7 @@ With all three, waits for locks fell from 1.7 and 6.5 in 1,000 transactions to 0
 
 Those last two were measured with records on the heap. The primary's allocator gives free memory back at once, so each burst of records cost calls of `madvise` and page faults, 3.5% in a profile. They now come from a list of spares.
 
-Before the `FetchQueue`, one client alone did 1,500 a second with these changes and without them.
+One client alone did 1,500 a second with the earlier changes and without them. With the `FetchQueue` it did 0.99 ± 0.03 times its rate without, and 64 clients 1.02 ± 0.09 times.
 
 ## Places for distant pages
 
