@@ -5,7 +5,7 @@
 #include <numeric>
 #include <vector>
 
-#include "io/real/environment.h"
+#include "io/sim/simulation.h"
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 
@@ -18,13 +18,13 @@ class TurnBatches : public ::testing::Test {
  protected:
   // Starts the tasks from a task, so that all are ready in one turn.
   void run_tasks(size_t count, const std::function<void(int)>& body) {
-    TaskGroup outer(environment_);
-    outer.spawn([&] {
-      TaskGroup group(environment_);
-      for (size_t i = 0; i < count; ++i) group.spawn([&body, i] { body(static_cast<int>(i)); });
-      group.join();
+    simulation_.run([&] {
+      machine_.run([&] {
+        TaskGroup group(machine_);
+        for (size_t i = 0; i < count; ++i) group.spawn([&body, i] { body(static_cast<int>(i)); });
+        group.join();
+      });
     });
-    outer.join();
   }
 
   int negate(TurnBatch<int>& batch, int number, BatchTerms terms = {}) {
@@ -38,7 +38,9 @@ class TurnBatches : public ::testing::Test {
     return number;
   }
 
-  RealEnvironment environment_;
+  // A turn ends by the clock, so with a real one a busy machine would split the batches.
+  Simulation simulation_{1};
+  Machine& machine_ = simulation_.add_machine("machine", 1);
   TurnBatch<int> first_;
   TurnBatch<int> second_;
   std::vector<size_t> sizes_;
