@@ -39,4 +39,4 @@ On [the rig of the handovers](lead-follows-service.md#numbers), one run each, wi
 | All four die, in the 2 s before the handover | 17% of the load | All of it, with p99 36 and 4 ms. This is what the other pool gains alone |
 
 In the table of limits, with two pools of sixteen on 12 cores, three killed nodes left 0.15% of the misses to storage, and nobody waited 0.2 s. The row of the stuttering node missed its limit: p99 was 20 ms against 17, and had been normal until the node was left out.
-Pings may have shown too little of its stalls, so that it came back. They are now five times as frequent, but the row has not been run again.
+Pings may have shown too little of its stalls, so that it came back. They are now five times as frequent, and with the bar at 15% the row held in one run: p99 was 15 ms, against 23 before the fault. That machine was noisy, so it proves little.
