@@ -32,7 +32,7 @@ def standard_rig(scale):
 
 
 def _cores_for(role, number):
-    """As src/cli/local/core_plan.cc has it."""
+    """The primary's are as in src/cli/local/core_plan.cc. The other nodes have fewer than `spillway up` gives them."""
     if len(_CORES) < 16:
         return None
     eighth = len(_CORES) // 8
