@@ -32,7 +32,7 @@ def standard_rig(scale):
 
 
 def _cores_for(role, number):
-    """The primary's are as in src/cli/local/core_plan.cc. The other nodes have fewer than `spillway up` gives them."""
+    """As src/cli/local/core_plan.cc has it."""
     if len(_CORES) < 16:
         return None
     eighth = len(_CORES) // 8

@@ -52,7 +52,7 @@ def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(star
         assert all(len(cores) == 1 for cores in workers)
         assert len(set.union(*workers)) == len(workers) == len(available) * 7 // 16
         if len(available) >= 16:
-            assert len(available - others - set.union(*workers)) == 1  # For the log's writer.
+            assert len(available - others - set.union(*workers)) > len(available) // 4  # For the clients.
         assert others and others.isdisjoint(set.union(*workers))
 
 

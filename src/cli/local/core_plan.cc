@@ -1,7 +1,6 @@
 #include "cli/local/core_plan.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "io/real/machine_limits.h"
 
@@ -10,10 +9,12 @@ namespace {
 
 struct CorePlan {
   io::Cores database;
+  io::Cores memory;
   io::Cores others;
 };
 
-// A whole one of these cores would be too much for the log's writer, so it shares the rest too.
+// An eighth of these cores would be too little for either kind of node, and a whole one too much for the
+// log's writer. So all but the workers share the rest with the clients.
 CorePlan plan_few_cores(const io::Cores& cores, size_t workers) {
   CorePlan plan;
   for (size_t place = 0; place < cores.size(); ++place)
@@ -23,14 +24,16 @@ CorePlan plan_few_cores(const io::Cores& cores, size_t workers) {
 
 CorePlan plan_cores(const LocalSettings& settings) {
   constexpr size_t min_cores = 12;
-  constexpr size_t min_cores_for_log_writer = 16;
+  constexpr size_t min_cores_for_all_nodes = 16;
   const io::Cores cores = io::available_cores();
   if (cores.size() < min_cores || settings.database_workers != 0) return {};
   if (io::MachineLimits::read().cores < cores.size()) return {};  // Other containers use them too.
-  if (cores.size() < min_cores_for_log_writer) return plan_few_cores(cores, database_workers(settings));
+  if (cores.size() < min_cores_for_all_nodes) return plan_few_cores(cores, database_workers(settings));
 
-  const auto log_writer = cores.end() - std::ssize(cores) / 8 * 2 - 1;
-  CorePlan plan;
+  const auto others = cores.end() - std::ssize(cores) / 8;
+  const auto memory = others - std::ssize(cores) / 8;
+  const auto log_writer = memory - 1;
+  CorePlan plan{.memory = {memory, others}, .others = {others, cores.end()}};
   // The clients' cores lie between the workers'. On a busy machine, the kernel looks only at the few cores
   // that follow the waker's, and if none is idle, a client runs on the core of the worker that has answered
   // it.
@@ -38,8 +41,6 @@ CorePlan plan_cores(const LocalSettings& settings) {
   for (size_t worker = 0; worker < workers; ++worker)
     plan.database.push_back(cores[worker * (log_writer - cores.begin()) / workers]);
   plan.database.push_back(*log_writer);
-  // All memory nodes get their requests at the same moment, so on a few cores of their own they would queue.
-  std::ranges::set_difference(cores, plan.database, std::back_inserter(plan.others));
   return plan;
 }
 
@@ -58,7 +59,10 @@ size_t gateway_workers(const LocalSettings& settings) {
 io::Cores cores_for(const Manifest& manifest, const cluster::NodeRecord& node) {
   if (node.kind == cluster::NodeKind::gateway) return {};  // It belongs with the clients.
   CorePlan plan = plan_cores(manifest.settings());
-  return std::move(node.kind == cluster::NodeKind::database ? plan.database : plan.others);
+  if (node.kind == cluster::NodeKind::database) return std::move(plan.database);
+  if (node.kind != cluster::NodeKind::memory || plan.memory.empty()) return std::move(plan.others);
+  // Not one each, or a node would wait behind a busy neighbour while the next core was idle.
+  return std::move(plan.memory);
 }
 
 io::Cores standby_cores(const Manifest& manifest) { return plan_cores(manifest.settings()).others; }

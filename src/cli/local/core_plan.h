@@ -1,6 +1,7 @@
-// How the nodes of a cluster on one machine share its cores.
-// Each thread of the primary has a core, and the other nodes share the rest. So do the clients, which run
-// wherever the kernel puts them. journal/cores.md and journal/time-on-one-machine.md have the measurements.
+// How the nodes of a cluster on one machine share its cores, much as separate machines would have
+// it: each thread of the primary has a core, the memory nodes have a few between them, and so have the other
+// nodes. Over a quarter are left to the clients, which run wherever the kernel puts them. journal/cores.md
+// has the measurements.
 #pragma once
 
 #include "cli/local/manifest.h"
