@@ -71,6 +71,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What travels to and from a memory node?](what-crosses-the-wire.md) | Redo goes out, and slices of leaves come in |
 | [Who talks to the memory nodes, and when?](links-and-batching.md) | One shared link to each, about once in a round trip |
 | [Why did a fetch take three times its round trip?](links-go-first.md) | It queued behind clients. Links and acknowledgements now go first |
+| [What bounds the pipelined rate on one machine?](time-on-one-machine.md) | Its one disk, and waits for pages one after another |
 | [A directory that grows with the hot data only](bounded-directory.md) | Cold blocks are forgotten, and each leaves a floor that keeps stale versions out |
 | [Which pages does a full memory node get?](admission-to-remote-memory.md) | Those that are missed twice, or all while the hot set moves |
 | [When are a pipeline's pages fetched?](pipeline-prefetch.md) | All at once, before its first statement runs |

@@ -1,12 +1,12 @@
 # Why did a fetch take three times its round trip?
 
 **It waited in the queue of the worker that has its link, three times over. Links now go before that worker's clients, and so do the acknowledgements.
-Together with a slower beat that gives about a fifth more to clients that pipeline.**
+Together with a slower beat that gives clients that pipeline a fifth more on 12 cores. On the standard rig it gains nothing that we could measure.**
 
 ## The problem
 
 On 32 quiet cores, 256 connections with 16 transactions in flight left nine cores idle, and the workers spun for 30% of their time
-([the table](where-the-time-goes.md)). A batch waited 2.8 ms for its pages, though a memory node served a request in 0.14 ms.
+([the table](time-on-one-machine.md)). A batch waited 2.8 ms for its pages, though a memory node served a request in 0.14 ms.
 
 A link has three tasks: one that keeps the beat, the channel's writer, and the receiver. Each went to the back of its worker's queue when it woke, and the first two then waited for the
 end of the turn. That cost little while a task ran for 20 us. A connection that pipelines runs for 250 us, and the answers to one beat make all of them ready together.
@@ -43,9 +43,12 @@ The time in the worker's queue had been a brake that nobody had designed. A seco
 Few clients lose by a longer wait. So the extra wait grows with the square of the round trip, up to 0.6 ms: it is 0.02 ms at the round trip of an idle machine, which is 0.1 ms.
 In that form a third series gave +22% ± 10 with 16 in flight.
 
+On 32 cores, the old way differed from the new by -1% ± 9, +2% ± 9 and +2% ± 8 with 14, 17 and 20 workers. With pgbench it differed by +5% ± 12 and +3% ± 6, and with 64 clients by +4% ± 9 and +3% ± 5.
+So a loss of a few percent is not ruled out there. That rig is [bound by its disk and by the memory nodes' cores](time-on-one-machine.md#what-stands-in-the-way).
+
 A thread for the links alone would need no haste. It was [tried before](what-bounded-the-rig.md), and scans want their links on many cores.
 
 ## Wrong guesses
 
 - That the turns were too long. Their length changed nothing once the links went first.
-- That the memory nodes waited for their four cores. With 17 cores to choose from, a round trip took as long.
+- That the gain would carry over to 32 cores.
