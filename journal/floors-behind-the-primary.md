@@ -33,7 +33,8 @@ It now only *lends* the log: references to the chunks in memory, or the file and
 That would have filled the thread that streams, so a fifth worker reads and indexes for followers that are behind, one stretch ahead of them.
 On shared cores with 16 stores and pauses, the three keepers' threads then took 1.20 us for a payment where they had taken 1.56.
 
-The run on 32 cores that followed is void: the host withheld 2 to 8 of them on average, and every rate fell, to between 160 and 350 MB/s.
+**So none of the three floors has been shown.** Two sets of runs on 32 cores followed this change, at `dac7afaf`. The host withheld 2 to 8 cores on average in both, and every rate fell, to between 160 and 350 MB/s.
+No thread was then over 80% busy. They had no run of an older commit beside them, so they do not rule out that the change itself is slower. The next step is to repeat the table on a quiet machine.
 
 ## What a storage node costs
 The least for one copy of a payment is about 0.25 us: 0.15 to receive, decrypt, check and write 273 bytes, and 0.1 to file and sort three records. That is an estimate from the speeds of the cipher and of copies.
