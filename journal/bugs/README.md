@@ -623,6 +623,7 @@ among the [known issues](../../docs/known-issues.md).
 | promises 4 | [While most keepers' disks hung, reads and large commits got neither an answer nor an error](promises-04-hung-log-disks.md) |
 |  | [The thread sanitizer reported a race between two lives of one descriptor](promises-false-race-on-descriptors.md) |
 | promises 5 | [A small memory node passed its bound, and with TLS strangers took 240 MiB of any node](promises-05-small-memory-node.md) |
+|  | [A session at a gateway outlived NOLOGIN](gateway-session-outlived-nologin.md) |
 
 ## Found by the simulations
 

@@ -174,17 +174,24 @@ def test_asyncpg_goes_on_after_a_parse_without_a_sync(cluster):
     asyncio.run(story())
 
 
-def test_a_user_who_was_revoked_meanwhile_is_not_resumed(cluster):
-    cluster.sql("CREATE ROLE leaver LOGIN PASSWORD 'before'")
-    with connect_through(cluster, user="leaver", password="before") as session:
+def test_a_user_who_was_revoked_meanwhile_is_not_resumed_even_if_it_may_log_in_again(cluster):
+    cluster.sql("CREATE ROLE leaver LOGIN PASSWORD 'before'; CREATE ROLE returner LOGIN PASSWORD 'before'")
+    cluster.sql("CREATE ROLE stayer PASSWORD 'before'; ALTER ROLE stayer LOGIN; ALTER ROLE stayer NOLOGIN; ALTER ROLE stayer LOGIN")
+    with contextlib.ExitStack() as stack:
+        stayer, *revoked = (stack.enter_context(connect_through(cluster, user=user, password="before"))
+                            for user in ("stayer", "leaver", "returner"))
         cluster.signal("gateway-0", signal.SIGSTOP)
         try:
             with Fault(cluster, "kill"), psycopg.connect(cluster.status()["dsn"], autocommit=True) as administrator:
                 administrator.execute("ALTER ROLE leaver NOLOGIN")
+                administrator.execute("ALTER ROLE returner NOLOGIN")
+                administrator.execute("ALTER ROLE returner LOGIN PASSWORD 'after'; ALTER ROLE stayer PASSWORD 'after'")
         finally:
             cluster.signal("gateway-0", signal.SIGCONT)
-        assert state_of(session, "SELECT 1") in ("57P01", "closed")
-        assert session.closed
+        assert state_of(stayer, "SELECT 1") is None
+        for session in revoked:
+            assert state_of(session, "SELECT 1") in ("57P01", "closed")
+            assert session.closed
 
 
 def test_new_clients_are_held_while_there_is_no_primary(cluster):

@@ -56,6 +56,7 @@ void Ticket::set_identity(const sql::User& logged_in, const sql::Role* role, con
     administrator_tag = signer.administrator_tag();
   } else if (role != nullptr) {
     role_created_at = role->created_at;
+    role_lockouts = role->lockouts;
     writes_all_data = role->is_direct_member_of(sql::predefined_role::write_all_data);
   }
 }
@@ -63,7 +64,7 @@ void Ticket::set_identity(const sql::User& logged_in, const sql::Role* role, con
 bool Ticket::is_still_good(const sql::Role* role, const Signer& signer) const {
   if (user.is_administrator()) return administrator_tag == signer.administrator_tag();
   if (role == nullptr || role->created_at != role_created_at) return false;
-  sql::Role before{.is_superuser = user.is_superuser, .can_log_in = true};
+  sql::Role before{.is_superuser = user.is_superuser, .can_log_in = true, .lockouts = role_lockouts};
   if (writes_all_data) before.memberships.push_back({std::string(sql::predefined_role::write_all_data)});
   return !sql::ends_sessions(before, *role);
 }

@@ -2,7 +2,7 @@
 // session. It can neither make nor alter one (R19).
 //   TK1. A ticket is good for one stream of one start of one gateway.
 //   TK2. It grants nothing by itself. The role must still be the same, and must not have lost what would have
-//        closed the connection (Z9). All other rights are read anew for every statement (Z5).
+//        closed the connection (Z9), even for a while. All other rights are read anew for every statement (Z5).
 #pragma once
 
 #include <optional>
@@ -65,6 +65,7 @@ struct Ticket {
   sql::User user;
   std::string administrator_tag;
   int64_t role_created_at = 0;
+  uint64_t role_lockouts = 0;
   bool writes_all_data = false;
 
   std::string database;
@@ -75,7 +76,7 @@ struct Ticket {
     return std::tie(t.gateway, t.trunk, t.stream, t.session, t.era, t.key.backend_id, t.key.secret,
                     t.client.host, t.client.port, t.user.name, t.user.access, t.user.is_superuser,
                     t.user.connection_limit, t.user.password, t.administrator_tag, t.role_created_at,
-                    t.writes_all_data, t.database, t.defaults, t.startup_settings);
+                    t.role_lockouts, t.writes_all_data, t.database, t.defaults, t.startup_settings);
   }
 };
 

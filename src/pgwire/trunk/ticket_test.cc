@@ -25,6 +25,7 @@ TEST(Ticket, ItLapsesWithWhatWouldHaveClosedTheConnectionAndWithNothingElse) {
   EXPECT_FALSE(outlives([](sql::Role& later) { later.is_superuser = false; }));
   EXPECT_FALSE(outlives([](sql::Role& later) { later.memberships.clear(); }));
   EXPECT_FALSE(outlives([](sql::Role& later) { later.created_at = 6; }));
+  EXPECT_FALSE(outlives([](sql::Role& later) { ++later.lockouts; }));
   EXPECT_FALSE(ticket.is_still_good(nullptr, signer));
 }
 

@@ -15,7 +15,9 @@ namespace spillway::sql {
 namespace {
 
 // No user of 0.2.0 has one of these as its first byte.
-constexpr uint8_t role_format = 0x0e;
+constexpr uint8_t role_format = 0x0d;
+// That of 0.4.0, without the count of lockouts.
+constexpr uint8_t second_role_format = 0x0e;
 // That of 0.3.0. Its last flag meant something else, and each membership had one more.
 constexpr uint8_t first_role_format = 0x0f;
 
@@ -59,7 +61,8 @@ std::optional<Role> Role::decode(std::string_view name, Bytes row) {
   using namespace record_fields;
   Decoder in(row);
   const auto first = in.get<uint8_t>();
-  if (first != role_format && first != first_role_format) return decode_old_user(name, first, in.rest());
+  if (first != role_format && first != second_role_format && first != first_role_format)
+    return decode_old_user(name, first, in.rest());
   Role role{std::string(name)};
   for (const auto flag : role_flags) role.*flag = get_flag(in);
   role.connection_limit = in.get<int32_t>();
@@ -72,7 +75,8 @@ std::optional<Role> Role::decode(std::string_view name, Bytes row) {
   if (first == first_role_format)
     role.awaits_upgrade = role.is_direct_member_of(predefined_role::write_all_data);
   role.has_confined_functions = first == first_role_format ? role.awaits_upgrade : get_flag(in);
-  if (first == role_format) role.created_at = in.get<int64_t>();
+  if (first != first_role_format) role.created_at = in.get<int64_t>();
+  if (first == role_format) role.lockouts = in.get<uint64_t>();
   role.password = in.rest();
   return in.ok() ? std::optional(std::move(role)) : std::nullopt;
 }
@@ -87,7 +91,7 @@ std::string Role::encode() const {
   out.put(static_cast<uint32_t>(memberships.size()));
   for (const auto& [role, grantor, has_admin_option] : memberships)
     out.put_sized(role).put_sized(grantor).put<uint8_t>(has_admin_option);
-  out.put<uint8_t>(has_confined_functions).put(created_at).put_raw(password);
+  out.put<uint8_t>(has_confined_functions).put(created_at).put(lockouts).put_raw(password);
   return row;
 }
 

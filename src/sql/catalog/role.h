@@ -55,6 +55,7 @@ struct Role {
   int32_t connection_limit = -1;
   std::optional<int64_t> valid_until = {};  // A timestamptz, at which the password expires.
   int64_t created_at = 0;                   // A timestamptz. Zero for a role from before 0.4.0.
+  uint64_t lockouts = 0;                    // How many changes of it have ended its sessions.
   std::string password = {};                // A PasswordVerifier, or empty.
   std::vector<Membership> memberships = {};
 };

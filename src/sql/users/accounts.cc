@@ -41,7 +41,8 @@ Result<std::string> find_verifier(Database& database, const Seal& seal, std::str
 }
 
 bool ends_sessions(const Role& before, const Role& after) {
-  return (before.can_log_in && !after.can_log_in) || (before.is_superuser && !after.is_superuser) ||
+  return before.lockouts != after.lockouts || (before.can_log_in && !after.can_log_in) ||
+         (before.is_superuser && !after.is_superuser) ||
          (before.is_direct_member_of(predefined_role::write_all_data) &&
           !after.is_direct_member_of(predefined_role::write_all_data));
 }
@@ -125,6 +126,13 @@ std::optional<Role> lock_account_to_revoke(SessionState& session, const std::str
 void put_account(SessionState& session, const Role& role, Revokes revokes) {
   or_fail(seal_of(session).write(session.transaction, session.block.sealed_changes(), Role::key_of(role.name),
                                  role.encode(), revokes));
+}
+
+void alter_account(SessionState& session, const Role& before, Role after, Revokes revokes) {
+  const bool locks_out = ends_sessions(before, after);
+  if (locks_out) ++after.lockouts;
+  put_account(session, after, revokes);
+  if (locks_out) session.block.revoked_users().add(after.name);
 }
 
 void erase_account(SessionState& session, std::string_view name) {

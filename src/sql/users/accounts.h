@@ -41,6 +41,8 @@ std::optional<Role> lock_account(SessionState& session, std::string_view name);
 // The same, but the role's own sessions cannot make it wait.
 std::optional<Role> lock_account_to_revoke(SessionState& session, const std::string& name);
 void put_account(SessionState& session, const Role& role, Revokes revokes);
+// For a change that may end the role's sessions. It ends those that are here, and counts a lockout for the others.
+void alter_account(SessionState& session, const Role& before, Role after, Revokes revokes);
 void erase_account(SessionState& session, std::string_view name);
 
 }  // namespace spillway::sql

@@ -124,9 +124,8 @@ void alter_role(const ast::AlterRoleStmt& statement, Execution& execution) {
 
   Role role = *before;
   set_attributes(role, statement.options, execution.time());
-  put_account(session, role, Revokes::yes);
+  alter_account(session, *before, role, Revokes::yes);
   if (role.password != before->password) session.rights.note_new_password(role);
-  if (ends_sessions(*before, role)) session.block.revoked_users().add(role.name);
 }
 
 void require_nothing_left_to(const std::string& role, SessionState& session) {

@@ -76,8 +76,7 @@ void change_members(const ast::GrantRoleStmt& statement, SessionState& session) 
     }
     // A REVOKE that is repeated after 08007 changes nothing, and must wait for the witnesses all the same.
     if (member == *before && statement.is_grant) continue;
-    put_account(session, member, Revokes{!statement.is_grant});
-    if (ends_sessions(*before, member)) session.block.revoked_users().add(name);
+    alter_account(session, *before, std::move(member), Revokes{!statement.is_grant});
   }
 }
 
