@@ -123,7 +123,7 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
     error = std::move(refusal_);
     disown();
   } else {
-    session_->fail();
+    session_->fail_with(*error);
   }
   reply(dependency).report(Severity::error, *error, settings_.client_encoding());
   // After a refusal the next request may wait seconds for its own.

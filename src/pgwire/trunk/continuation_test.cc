@@ -270,6 +270,18 @@ TEST(Continuation, AnOpenTransactionGets40001AndStaysFailedUntilItIsEnded) {
   });
 }
 
+TEST(Continuation, AFetchFromAPortalOfALostTransactionGets40001) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    ask(client, "BEGIN");
+    const std::string fetch = execute_message("rows", 1) + sync_message;
+    client.send(parse_message("", "SELECT generate_series(1, 3)") + bind_message("rows", "") + fetch);
+    EXPECT_EQ(next_answer(client), "1 2 D(1) s Z(T)");
+    scene.gateway.fail_over();
+    client.send(fetch);
+    EXPECT_EQ(next_answer(client), "E(ERROR 40001) Z(E)");
+  });
+}
+
 TEST(Continuation, ARequestThatWasFlushedMidwayLosesItsTransactionButNotItsStatements) {
   with_gateway([](Scene& scene, TestClient& client) {
     client.send(parse_message("put", "INSERT INTO t (n) VALUES (1)") + frame('H'));

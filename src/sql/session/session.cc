@@ -341,6 +341,11 @@ std::optional<std::vector<Notification>> Session::take_notifications() {
 
 void Session::fail() { state_->block.fail(); }
 
+void Session::fail_with(SqlError& error) {
+  state_->block.tell_of_loss(error);
+  fail();
+}
+
 void Session::end_preparation() {
   CHECK(has_only_prepared());
   state_->block.rollback();

@@ -126,6 +126,8 @@ class Session {
   std::optional<std::vector<Notification>> take_notifications();
   // For an error that arose outside the session, such as a malformed message.
   void fail();
+  // The same, with an error that is yet to be sent. If it is the first in a block that was lost, it becomes 40001.
+  void fail_with(SqlError& error);
   // After a failed confirm(), once no statement is running. The client will take all since the last confirm()
   // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction fails, the profile goes back,
   // and currval is undefined. Nothing that the session saw meanwhile is left, so it need not wait for that any
