@@ -356,6 +356,22 @@ TEST(Gateway, ARequestBeyondTheBudgetIsCarriedButNotKept) {
   });
 }
 
+TEST(Gateway, ARequestBehindAShortCopyIsKept) {
+  with_scene([](Scene& scene) {
+    TestClient client = scene.log_in(first);
+    const std::string copy = query_message("COPY t TO STDOUT");
+    const uint64_t end_of_copy = login_bytes + copy.size();
+    client.send(copy + pay);
+    scene.a.frames();
+    scene.a.send({frames::Reply{first, frame('H')}});
+    wait(10ms);
+    scene.a.send({frames::Reply{first, ready}, frames::Mark{first, end_of_copy, "copied"}});
+    wait(10ms);
+    scene.fail_over();
+    EXPECT_THAT(scene.b.frames(), testing::EndsWith(fmt::format(",{})", end_of_copy)));
+  });
+}
+
 TEST(Gateway, AClientThatDoesNotReadGetsNoMoreCreditAndDelaysNoOther) {
   with_scene([](Scene& scene) {
     TestClient slow = scene.log_in(first);
@@ -397,6 +413,23 @@ TEST(Gateway, ARequestThatWasCancelledDuringAnOutageIsResumedAsSuch) {
     EXPECT_EQ(canceller.replies(), "closed");
     scene.b.lead(Epoch{2});
     EXPECT_THAT(scene.b.frames(), testing::EndsWith(",cancelled)"));
+  });
+}
+
+TEST(Gateway, ACancelRequestThatHasStoppedOneRequestSparesTheNext) {
+  with_scene([](Scene& scene) {
+    TestClient client = scene.log_in(first);
+    client.send(pay + pay);
+    scene.a.frames();
+    TestClient canceller = scene.connect();
+    canceller.send(client.cancel_packet());
+    EXPECT_EQ(scene.a.frames(), "Cancel(1,100)");
+    scene.a.send({frames::Cancelled{1}, frames::Reply{first, frame('E', std::string(1, '\0')) + ready},
+                  frames::Mark{first, login_bytes + pay.size(), "stopped"}});
+    wait(10ms);
+    scene.b.lead(Epoch{2});
+    EXPECT_THAT(scene.b.frames(),
+                testing::AllOf(testing::HasSubstr("Resume"), testing::Not(testing::HasSubstr("cancelled"))));
   });
 }
 

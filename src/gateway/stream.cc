@@ -86,7 +86,9 @@ void Stream::send_requests() {
     set_in_flight(true);
     may_wait ? link_.send_in_company(data) : link_.send(data);
   }
-  if (is_copying_) requests_.forget_sent();  // No primary would take it a second time.
+  // No primary would take a COPY's data a second time. But other requests may have been sent behind a short one.
+  if (is_copying_ && requests_.end() - requests_.kept_from() > RequestBuffer::allowance_bytes)
+    requests_.forget_sent();
   if (has_client_left_ && !requests_.has_unsent() && !std::exchange(has_sent_close_, true))
     link_.send(frames::Close{place_.stream, /*is_reading=*/true});
 }
@@ -212,6 +214,7 @@ void Stream::take(const frames::Reply& frame) {
   waits_since_.reset();
   replies_.append(frame.bytes, [this](char type, char last_byte) {
     if (type == 'Z') is_in_transaction_ = last_byte != 'I';
+    if (type == 'E') cancelled_ = 0;  // One cancel request stops one request at most.
     if (type == 'G' || type == 'H' || type == 'W') is_copying_ = true;
   });
 }
