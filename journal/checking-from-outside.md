@@ -149,6 +149,30 @@ These hold under every fault. The fourth column is what the checker calls a brea
 Names with underscores are random faults (`faults.py`, `further_faults.py`, `crossed_faults.py`, `compound_faults.py`,
 `lasting_faults.py`, `operator_faults.py`, `zone_faults.py`). Those with hyphens are timed on the standard rig (`scenarios.py`).
 
+## Gateways, checked by somebody who had not written them
+
+A script of 60 batches was first run directly, one request at a time and without faults. Its replies were the oracle: through a gateway, with
+the batches pipelined and under faults, every reply had to be the same, but for ParameterStatus. The scripts mixed payments without unique keys
+and with failing checks, savepoints, deferred keys, procedures, COPY, DDL, commits of 40,000 rows, `currval`, SET, SET ROLE, PREPARE and Close.
+After a FATAL, the table of payments had to be a prefix of the oracle's that the error allowed. An interactive transaction was retried after `40001`.
+
+The faults were kills, freezes, switchovers, two kills in a row, frozen keepers, restarts of the gateway, and links that first lost their replies and
+then broke, with or without the primary's knowledge. The last kind put by far the most commits in doubt. A TCP relay cannot make it, since nodes refuse
+relayed calls, and a first run with one had quietly gone around it and tested nothing. Rules of `nft` and `ss -K` do.
+
+Nothing ran twice, and no reply differed. Single cases, chosen by reading the code, found the rest:
+
+| What | Cause | Now |
+|---|---|---|
+| [A session outlived NOLOGIN](bugs/gateway-session-outlived-nologin.md) | A ticket was compared only with the role as it is now | Fixed |
+| A fetch from a portal of a lost transaction got `34000`, which nobody retries | Only errors from within the session became `40001` | Fixed where every error is sent |
+| One cancel request stopped two pipelined requests | The gateway still reported it at the next resumption | Fixed: an error spends it |
+| A switchover closed a client that had pipelined a request behind a COPY | The gateway forgot all that it had sent during a COPY | Fixed for up to 64 KiB |
+| A session came back after `pg_terminate_backend`, and its statement committed | Only the farewell says that it has ended, and that was lost | A known issue. A row of outcomes could say it, but ending a session must not wait for a full log |
+
+These held: a gateway that was frozen kept others waiting for 2.7 s; data, roles and keys of 0.4.0 worked through a gateway; neither a dump nor the change
+feed showed an outcome; and a gateway that had been away for longer than outcomes are kept got `08007` for its request, while its idle client went on.
+
 ## Promised, but not checked from the clients' record under faults
 
 | Id | Promise | Stated in | What there is instead |
