@@ -18,8 +18,8 @@ a refill includes 2 s of the benchmark's own pauses.
 ## With enough connections, and a thirtieth for long work
 
 The runs further down had 512 connections, so much of their p99 was pgbench's own queue. The benchmark now has connections for 20 ms of traffic, and also reports latency from when a payment was sent.
-`--clients 512` gives the old setting. Very long work now gets a thirtieth of a busy worker instead of a quarter (K9). A prototype of that raised the commits for each second of CPU time beside reports from 0.84 to 0.98 of those without.
-Logins, and work that a payment waits for, keep the quarter.
+`--clients 512` gives the old setting. We tried giving very long work a thirtieth of a busy worker instead of a quarter. A prototype of that raised the commits for each second of CPU time beside reports from 0.84 to 0.98 of those without.
+Logins, and work that a payment waits for, kept the quarter.
 
     bench/working_day/run --scale 2048 --rates 100000 --no-alone --seconds 3 --rows 1000000 --report-rows 5000000 --log-folder /dev/shm
 
@@ -35,6 +35,7 @@ Each column is one run on 32 cores, of which **the host withheld 2 to 7**. The s
 | CREATE INDEX | 34 (15), and one wait of 720 | Not run |
 
 So **the target of 10 ms was not shown**, even beside nothing. COPY suggests that a disk for the log helps. The thirtieth shows no gain here, and we do not know why the scans were worse.
+It also lost a second noisy comparison, with a p99 of 106 ms against 17 beside an index build. So it was taken back until a quiet machine has decided; `ea523d9f` has it.
 All jobs at once had not ended when the run's time did. A build still pauses writers if it keeps losing ground.
 
 ## At 120,000 payments a second

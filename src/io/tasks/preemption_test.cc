@@ -66,7 +66,6 @@ class Scheduling : public testing::Test {
   void run_beside_long_work(Story story) {
     Simulation simulation(1);
     Machine& machine = simulation.add_machine("machine", 1);
-    machine_ = &machine;
     simulation.run([&] {
       machine.run([&] {
         TaskGroup group(machine);
@@ -87,7 +86,6 @@ class Scheduling : public testing::Test {
   }
 
   std::array<int, 30> slices_{};
-  Machine* machine_ = nullptr;
 
  private:
   // Simulated time moves only between turns.
@@ -102,29 +100,12 @@ class Scheduling : public testing::Test {
 TEST_F(Scheduling, AShortTaskWaitsForOneSliceAtMostAndStarvesNobody) {
   run_beside_long_work([&] {
     const std::array at_first = slices_;
-    for (const Instant end = after(150ms); now() < end;) {
+    for (const Instant end = after(50ms); now() < end;) {
       const int before = all_slices();
       yield();
       ASSERT_LE(all_slices(), before + 1);
     }
     for (size_t task = 0; task < slices_.size(); ++task) EXPECT_GT(slices_.at(task), at_first.at(task));
-  });
-}
-
-// K9.
-TEST_F(Scheduling, EndlessWorkGetsAThirtiethOfABusyWorkerUnlessALoginWaitsBehindIt) {
-  run_beside_long_work([&] {
-    const auto slices_in_a_busy_spell = [&] {
-      const int before = all_slices();
-      for (const Instant end = after(60ms); now() < end;) yield();
-      return all_slices() - before;
-    };
-    EXPECT_THAT(slices_in_a_busy_spell(), testing::AllOf(testing::Ge(15), testing::Le(25)));
-    TaskGroup logins(*machine_);
-    logins.spawn([] {
-      while (!is_cancelled()) const BackgroundScope login;
-    });
-    EXPECT_GT(slices_in_a_busy_spell(), 120);
   });
 }
 

@@ -34,10 +34,7 @@ struct Task : GroupMembership {
   }
   bool is_very_long_work() const { return slices_used > slices_of_long_work || is_in_background; }
   bool has_lent_priority() const { return inherited_priority != nullptr && inherited_priority->is_lent(); }
-  // K9. A login is in the background too, but is done after a few turns.
-  bool is_patient() const { return turns_as_very_long_work > slices_of_long_work && !has_lent_priority(); }
   void forget_cpu_time() {
-    if (!is_in_background) turns_as_very_long_work = 0;
     slices_used = 0;
     used_of_slice = {};
   }
@@ -55,7 +52,6 @@ struct Task : GroupMembership {
   const InterruptScope* interrupt_scope = nullptr;
   const UnitOfWork* unit_of_work = nullptr;
   uint32_t slices_used = 0;
-  uint32_t turns_as_very_long_work = 0;
   bool is_in_background = false;
   bool is_hurried = false;
   bool is_expected_in_batch = false;

@@ -25,8 +25,6 @@ constexpr int looks_in_simulated_slice = 16;
 // A slice that could not be ended in time earns short work a longer turn. The bound is for one in which
 // the whole process was paused.
 constexpr int short_work_per_long_work = 3;
-constexpr int short_work_per_patient_work = 29;
-constexpr Duration longest_wait_of_patient_work = std::chrono::milliseconds(300);
 constexpr Duration longest_counted_slice = std::chrono::milliseconds(100);
 
 constinit thread_local Worker* current_worker = nullptr;
@@ -49,7 +47,7 @@ void Worker::run_turn() {
   while (Task* expired = timers_.pop_expired(start)) interrupt(*expired);
   while (!next_turn_.empty()) ready_.push_back(next_turn_.pop_front());
 
-  if (has_long_work() && (!has_short_work() || is_long_work_due(start))) {
+  if (has_long_work() && (start >= long_work_due_ || !has_short_work())) {
     run_slice_of_long_work();
   } else {
     run_ready_tasks(start);
@@ -62,18 +60,7 @@ void Worker::run_turn() {
   while (!gatherings_.empty()) run_oldest_batch();
 }
 
-// K9.
-bool Worker::is_long_work_due(Instant time) {
-  if (time < long_work_due_) return false;
-  is_long_work_patient_ = long_work_.empty();
-  very_long_work_.for_each([&](const Task& task) { is_long_work_patient_ &= task.is_patient(); });
-  if (!is_long_work_patient_ || time >= patient_work_due_) return true;
-  long_work_due_ = std::min(patient_work_due_, time + short_work_per_long_work * slice_of_long_work);
-  return false;
-}
-
 void Worker::run_ready_tasks(Instant start) {
-  const auto is_long_work_pressing = [this] { return has_long_work() && !is_long_work_patient_; };
   for (size_t count = 1; count <= max_tasks_per_turn; ++count) {
     if (inbox_.load(std::memory_order_relaxed) != nullptr) read_inbox();
     if (ready_.empty() || (has_prompt_gathering() && !is_expected_task_next())) {
@@ -84,7 +71,7 @@ void Worker::run_ready_tasks(Instant start) {
     Task& task = ready_.pop_front();
     if (!ready_.empty()) ready_.front().fiber.prefetch();
     run(task);
-    if (now() - start > (is_long_work_pressing() ? longest_turn_beside_long_work : longest_turn)) break;
+    if (now() - start > (has_long_work() ? longest_turn_beside_long_work : longest_turn)) break;
   }
 }
 
@@ -101,15 +88,11 @@ void Worker::run_slice_of_long_work() {
   do {
     const bool is_very_long = long_work_.empty() || (very_long_goes_next_ && !very_long_work_.empty());
     very_long_goes_next_ = !is_very_long;
-    Task& task = (is_very_long ? very_long_work_ : long_work_).pop_front();
-    if (is_very_long && task.turns_as_very_long_work <= Task::slices_of_long_work)
-      ++task.turns_as_very_long_work;
-    run(task);
+    run((is_very_long ? very_long_work_ : long_work_).pop_front());
     end = now();
   } while (has_long_work() && end - start < slice_of_long_work / 2 && !clock_is_virtual());
-  const Duration taken = std::clamp(end - start, slice_of_long_work, longest_counted_slice);
-  long_work_due_ = end + short_work_per_long_work * taken;
-  patient_work_due_ = end + std::min(short_work_per_patient_work * taken, longest_wait_of_patient_work);
+  long_work_due_ =
+      end + short_work_per_long_work * std::clamp(end - start, slice_of_long_work, longest_counted_slice);
 }
 
 bool Worker::has_work() const {

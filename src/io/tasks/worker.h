@@ -11,7 +11,6 @@
 //       those that have computed for over 10 ms, only one at a time does, unless it was woken as urgent.
 //   K9. Tasks that are put aside get about a quarter of a busy worker's time, since they may hold rows that
 //       the others want. Those that have computed for under 10 ms get every second slice of that.
-//       While all of them have had a hundred slices more, and nobody lends them priority, they get a thirtieth.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -89,7 +88,6 @@ class Worker {
   bool is_expected_task_next() const { return !ready_.empty() && ready_.front().is_expected_in_batch; }
   void run_ready_tasks(Instant start);
   void run_oldest_batch();
-  bool is_long_work_due(Instant time);
   void run_slice_of_long_work();
   bool has_short_work() const {
     return !ready_.empty() || !end_of_turn_.empty() || inbox_.load(std::memory_order_relaxed) != nullptr;
@@ -116,10 +114,8 @@ class Worker {
   TaskQueue long_work_;
   TaskQueue very_long_work_;
   bool very_long_goes_next_ = false;
-  bool has_woken_long_work_ = false;   // Since the last ordinary turn.
-  bool is_long_work_patient_ = false;  // At the last look.
+  bool has_woken_long_work_ = false;  // Since the last ordinary turn.
   Instant long_work_due_;
-  Instant patient_work_due_;
   Timers timers_;
 
   // A run is timed from its first preemption point, so tasks that pass none read no clock.
