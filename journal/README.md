@@ -154,6 +154,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How are JSON, enums and domains held?](types-for-schemas.md) | As text; as a rank with its label; as checks on a column |
 | [How does a statement find its partition?](partitions.md) | It is planned once for the table, under one lock, and routed when it runs |
 | [Where does the change feed come from?](change-feed.md) | Each commit stores its changes in a tree, as in an outbox |
+| [What do connectors need beside the stream?](what-connectors-need.md) | Messages are stored among a transaction's changes. Transactions' ids are still missing |
 | [Which position does SQL show?](one-scale-of-positions.md) | That of the change feed, as the statement's snapshot has it |
 | [What may an upgrade take for granted?](trusting-no-earlier-version.md) | Nothing: it reads every table once, and gives up the slots of 0.3.0 |
 | [How do functions and triggers run?](functions-and-triggers.md) | On the one executor, with variables as parameters and plans that all sessions share |

@@ -31,6 +31,30 @@ def test_a_zone_is_shown_as_in_postgresql(twins, zone):
     twins.check("SHOW timezone")
 
 
+@pytest.mark.parametrize("setting", ["tcp_keepalives_idle = '60s'", "tcp_keepalives_interval = '1min'", "tcp_keepalives_count = 9",
+                                     "tcp_user_timeout = '12s'", "wal_sender_timeout = '120s'", "wal_sender_timeout = 0",
+                                     "synchronous_commit = remote_apply", "tcp_keepalives_idle = -1"])
+def test_settings_that_connectors_and_pools_send(twins, setting):
+    name = setting.split()[0]
+    twins.check(f"SET {setting}")
+    twins.check(f"SELECT current_setting(name), setting, unit, vartype FROM pg_settings WHERE name = '{name}'" if "-" not in setting else "SELECT")
+
+
+@pytest.mark.parametrize("steps", [
+    "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY DEFERRABLE; SELECT 1; COMMIT AND CHAIN; ROLLBACK AND CHAIN; COMMIT",
+    "BEGIN; SET TRANSACTION DEFERRABLE; SET TRANSACTION NOT DEFERRABLE; COMMIT AND CHAIN; COMMIT",
+    "BEGIN; SELECT 1; SET TRANSACTION DEFERRABLE; ROLLBACK",
+    "BEGIN; SAVEPOINT s; SET TRANSACTION DEFERRABLE; ROLLBACK",
+    "BEGIN DEFERRABLE; SELECT 1 / 0; ROLLBACK AND CHAIN; COMMIT",
+    "SET SESSION CHARACTERISTICS AS TRANSACTION DEFERRABLE; BEGIN; COMMIT; BEGIN NOT DEFERRABLE; COMMIT AND CHAIN; COMMIT",
+])
+def test_deferrable_follows_the_transaction(twins, steps):
+    twins.spillway.autocommit = twins.postgres.autocommit = True
+    for step in steps.split(";"):
+        twins.check(step)
+        twins.check("SHOW transaction_deferrable")
+
+
 def indexes_after_a_failed_pipeline(dsn):
     with psycopg.connect(dsn, autocommit=True) as connection:
         connection.execute("DROP TABLE IF EXISTS piped; CREATE TABLE piped (id int)")
@@ -53,6 +77,8 @@ def test_a_value_that_postgresql_takes_for_a_setting_means_the_same_or_is_refuse
     taken = set()
     for name, values in settings:
         for value in values:
+            if (name.startswith("tcp_keepalives") and value == "0") or (name, value) == ("tcp_keepalives_count", "1000"):
+                continue  # PostgreSQL shows its machine's default for zero, and for more probes than Linux takes.
             ours, theirs = twins.run(Statement(f"BEGIN; SET LOCAL {name} = '{value}'; SHOW {name}"))
             twins.check("ROLLBACK")
             assert ours == theirs or (ours.sqlstate == "0A000" and name.lower() in ours.message.lower()), (name, value, ours, theirs)

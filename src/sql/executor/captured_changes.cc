@@ -95,6 +95,12 @@ void CapturedChanges::add_truncation(const PublishedTable& table, bool cascades,
   });
 }
 
+void CapturedChanges::add_message(std::string_view prefix, Bytes content) {
+  has_added_message_ = true;
+  apply_rollback();
+  append(DescriptionId::message, [&](Appender& out) { out.put_raw(prefix).put('\0').put_raw(content); });
+}
+
 void CapturedChanges::roll_back_to(Mark mark) {
   kept_bytes_ = mark.bytes;
   omissions_.resize(mark.omissions);
@@ -173,7 +179,8 @@ Bytes CapturedChanges::store_pieces(const FeedHeader& header) {
 void CapturedChanges::end(TransactionEnd how) {
   kept_bytes_.reset();
   strict_omissions_.reset();
-  if (description_ids_.empty() && gaps_.is_empty()) return;
+  if (description_ids_.empty() && gaps_.is_empty() && !has_added_message_) return;
+  has_added_message_ = false;
   gaps_.clear();
   if (reservation_ && how == TransactionEnd::committed) reservation_->note_commit();
   reservation_.reset();

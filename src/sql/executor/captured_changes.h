@@ -34,6 +34,8 @@ class CapturedChanges {
   // As in PublishedTable::action_of().
   void add_row(const PublishedTable& table, const Value* old_row, const Value* new_row);
   void add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity);
+  // It belongs to no table and no publication.
+  void add_message(std::string_view prefix, Bytes content);
 
   // For savepoints.
   struct Mark {
@@ -68,6 +70,7 @@ class CapturedChanges {
   std::optional<TemporaryFile> file_;
   absl::InlinedVector<DescriptionId, 4> description_ids_;  // Of the tables that it has changed.
   absl::InlinedVector<Omission, 4> omissions_;
+  bool has_added_message_ = false;  // Even if that was rolled back to a savepoint.
   // Their plans may be gone by the commit. The copies are kept for the next transaction, if they are few.
   absl::InlinedVector<DescriptionId, 4> copied_ids_;
   std::string copied_descriptions_;  // One for each of those, with its size.

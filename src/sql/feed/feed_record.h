@@ -12,6 +12,7 @@
 #include "log/protocol/lineage.h"
 #include "spillway/transaction.h"
 #include "sql/feed/feed_log.h"
+#include "sql/feed/stream_progress.h"
 
 namespace spillway::sql {
 
@@ -43,6 +44,7 @@ struct ReplicationSlot {
   FeedPosition furthest_sent = FeedPosition::endless;
   Loss loss = Loss::none;
   Claim::weak_type claim = {};
+  std::optional<StreamProgress> stream = {};  // While the session with the claim streams. It is not stored.
 };
 
 struct FeedRecord {

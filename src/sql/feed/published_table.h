@@ -23,8 +23,9 @@
 namespace spillway::sql {
 
 // A hash of the description. A change with the id `gap` is none, but names a publication for which its
-// transaction is not whole (GA3 in sql/executor/publication_gaps.h).
-enum class DescriptionId : uint64_t { gap = 0 };
+// transaction is not whole (GA3 in sql/executor/publication_gaps.h). One with the id `message` is from
+// pg_logical_emit_message(): its prefix, a zero byte, and its content.
+enum class DescriptionId : uint64_t { gap = 0, message = 1 };
 
 // PT2. It is stored as a change that has nothing after its action.
 struct Omission {

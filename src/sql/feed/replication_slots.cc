@@ -339,6 +339,11 @@ void ReplicationSlots::confirm(std::string_view name, FeedPosition position) {
     found->second.confirmed = std::max(found->second.confirmed, position);
 }
 
+void ReplicationSlots::show_stream(std::string_view name, const std::optional<StreamProgress>& progress) {
+  const std::lock_guard held(mutex_);
+  if (const auto found = slots_.find(name); found != slots_.end()) found->second.stream = progress;
+}
+
 std::vector<ReplicationSlot> ReplicationSlots::all() const {
   const std::lock_guard held(mutex_);
   std::vector<ReplicationSlot> slots;

@@ -73,6 +73,8 @@ class ReplicationSlots {
                       std::span<const Publication* const> publications);
   // It is recorded by the next tidy(). A lost slot stays where it is.
   void confirm(std::string_view name, FeedPosition position);
+  // Nothing once the stream has ended.
+  void show_stream(std::string_view name, const std::optional<StreamProgress>& progress);
   std::vector<ReplicationSlot> all() const;
 
   // RP9. The guard must last until the transaction that makes the publication has ended.

@@ -288,8 +288,9 @@ Interpreter::Flow Interpreter::run(const EndTransaction& statement) {
          "a transaction cannot end inside a loop over a statement that writes");
   }
   reject(session.standby != nullptr, "ending the transaction of a procedure on a standby");
-  constexpr std::array modes = {"transaction_isolation", "transaction_read_only"};
-  const std::array before = {session.settings.show(modes[0]), session.settings.show(modes[1])};
+  constexpr std::array modes = {"transaction_isolation", "transaction_read_only", "transaction_deferrable"};
+  const std::array before = {session.settings.show(modes[0]), session.settings.show(modes[1]),
+                             session.settings.show(modes[2])};
   statement.commits ? session.block.commit() : session.block.rollback();
   session.begin_transaction_in_procedure();
   for (size_t i = 0; statement.chains && i < modes.size(); ++i)

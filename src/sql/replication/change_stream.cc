@@ -1,8 +1,10 @@
 #include "sql/replication/change_stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <endian.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <memory>
 #include <utility>
@@ -11,6 +13,7 @@
 #include "sql/catalog/publication.h"
 #include "sql/executor/workspace.h"
 #include "sql/replication/feed_reader.h"
+#include "sql/replication/lag_tracker.h"
 #include "sql/replication/slot_creation.h"
 #include "sql/types/codecs/big_endian.h"
 
@@ -21,20 +24,21 @@ using namespace std::chrono_literals;
 
 constexpr io::Duration pause_when_caught_up = 10ms;
 constexpr io::Duration time_between_listens = 100ms;
-constexpr io::Duration time_between_keepalives = 10s;
-constexpr io::Duration patience_with_consumer = 60s;
+constexpr io::Duration most_time_between_keepalives = 10s;
 
 class ChangeStream {
  public:
   ChangeStream(SessionState& session, const ReplicationSlot& slot, FeedPosition start,
-               FeedReader::Publications publications, bool in_binary)
+               FeedReader::Publications publications, OutputOptions options)
       : session_(session),
         slots_(session.workspace.replication_slots()),
         slot_(slot.name),
-        reader_(session.catalog.catalog().database(), slots_, slot, std::move(publications), start,
-                in_binary) {}
+        reader_(session.catalog.catalog().database(), slots_, slot, std::move(publications), start, options) {
+  }
 
   void run() {
+    show_progress();
+    const absl::Cleanup hide = [this] { slots_.show_stream(slot_, std::nullopt); };
     session_.client.begin_copy_both();
     for (bool goes_on = true; goes_on;) {
       check_for_interrupts();
@@ -46,6 +50,7 @@ class ChangeStream {
       if (batch != nullptr) send(*batch);
       // Pausing also under traffic makes the batches large.
       const bool has_caught_up = batch == nullptr || reader_.reached() >= settled;
+      progress_.has_caught_up |= has_caught_up;
       if (has_caught_up || io::now() >= listened_at_ + time_between_listens)
         goes_on = listen(has_caught_up ? pause_when_caught_up : 1ms);
     }
@@ -70,6 +75,9 @@ class ChangeStream {
 
   void send(const FeedReader::Batch& batch) {
     for (const auto& [id, whole] : batch.tables) require_right_to_read(id, whole);
+    if (batch.last_commit) {
+      for (LagTracker& lag : lags_) lag.note_sent(*batch.last_commit, io::now());
+    }
     auto long_value = batch.long_values.begin();
     std::vector<Bytes> parts;
     for (Decoder in(batch.messages); !in.at_end();) {
@@ -89,7 +97,7 @@ class ChangeStream {
     message_ = "k";
     append_big_endian<uint64_t>(message_, raw(reader_.reached()));
     append_big_endian<int64_t>(message_, session_.clock_timestamp());
-    message_ += io::now() >= heard_at_ + time_between_keepalives ? '\1' : '\0';  // Whether it should answer.
+    message_ += io::now() >= heard_at_ + time_between_keepalives_ ? '\1' : '\0';  // Whether it should answer.
     session_.client.write_copy_data(message_);
     told_ = reader_.reached();
     told_at_ = io::now();
@@ -103,17 +111,35 @@ class ChangeStream {
     is_asked_ |= reply.size() > request_at && reply[request_at] != 0;
     slots_.confirm(
         slot_, std::min(FeedPosition{be64toh(load<uint64_t>(reply.data() + flushed_at))}, reader_.reached()));
+    if (reply.size() > request_at) note_report(reply.substr(1));
+  }
+
+  void note_report(Bytes report) {
+    Decoder in(report);
+    for (size_t i = 0; i < lags_.size(); ++i) {
+      const FeedPosition position{be64toh(in.get<uint64_t>())};
+      const std::optional<io::Duration> lag = lags_.at(i).take_report(position, heard_at_);
+      progress_.stages.at(i) = {position, position == FeedPosition{} ? std::nullopt : lag};
+    }
+    progress_.reply_time = static_cast<int64_t>(be64toh(in.get<uint64_t>()));
+    show_progress();
+  }
+
+  void show_progress() {
+    progress_.sent = reader_.reached();
+    slots_.show_stream(slot_, progress_);
   }
 
   // False if the client has ended the stream.
   bool listen(io::Duration patience) {
-    if (io::now() >= told_at_ + (told_ == reader_.reached() ? time_between_keepalives : time_between_listens))
-      send_keepalive();
+    show_progress();
+    const bool has_news = told_ != reader_.reached() && io::now() >= told_at_ + time_between_listens;
+    if (has_news || io::now() >= told_at_ + time_between_keepalives_) send_keepalive();
     listened_at_ = io::now();
     if (!session_.client.exchange_copy_data(patience, [this](Bytes reply) { take(reply); })) return false;
     if (std::exchange(is_asked_, false)) send_keepalive();
     // Otherwise a consumer whose machine has vanished would keep its successor from the slot.
-    if (listened_at_ > heard_at_ + patience_with_consumer)
+    if (timeout_ > 0s && listened_at_ > heard_at_ + timeout_)
       fail(sqlstate::admin_shutdown, "terminating connection due to replication timeout");
     return true;
   }
@@ -121,7 +147,14 @@ class ChangeStream {
   SessionState& session_;
   ReplicationSlots& slots_;
   const std::string slot_;
+  const io::Duration timeout_ = duration_setting(session_.settings.show("wal_sender_timeout"));
+  // The second keepalive after a reply asks for the next, which leaves the consumer half of the timeout.
+  const io::Duration time_between_keepalives_ = timeout_ > 0s
+                                                    ? std::min(timeout_ / 4, most_time_between_keepalives)
+                                                    : most_time_between_keepalives;
   FeedReader reader_;
+  StreamProgress progress_;
+  std::array<LagTracker, 3> lags_;  // One for each stage of the progress.
   std::string message_;
   FeedPosition told_ = FeedPosition::endless;
   bool is_asked_ = false;  // For a keepalive.
@@ -133,7 +166,7 @@ class ChangeStream {
 }  // namespace
 
 void stream_changes(SessionState& session, std::string_view name, FeedPosition start,
-                    std::vector<std::string> publications, bool in_binary) {
+                    std::vector<std::string> publications, OutputOptions options) {
   reject(session.settings.client_encoding() != nullptr, "replication in another encoding than UTF8");
   ReplicationSlots& slots = session.workspace.replication_slots();
   const auto claim = std::make_shared<const int32_t>(session.backend_id());
@@ -154,7 +187,7 @@ void stream_changes(SessionState& session, std::string_view name, FeedPosition s
   // It runs for months, so it is no transaction and has no timeout.
   session.block.rollback();
   session.transaction.begin_statement();
-  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(definitions), in_binary).run();
+  ChangeStream(session, slot, std::max(start, slot.confirmed), std::move(definitions), options).run();
 }
 
 }  // namespace spillway::sql

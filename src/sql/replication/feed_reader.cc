@@ -48,12 +48,12 @@ void FeedReader::write_message(FeedPosition position, Append append) {
 }
 
 FeedReader::FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
-                       Publications publications, FeedPosition start, bool in_binary)
+                       Publications publications, FeedPosition start, OutputOptions options)
     : slots_(slots),
       slot_(slot.name),
       database_(slot.database),
       publications_(std::move(publications)),
-      in_binary_(in_binary),
+      options_(options),
       transaction_(database, Confirmation::deferred),
       scanned_(start),
       reached_(start) {}
@@ -79,6 +79,7 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   batch_.long_values.clear();
   batch_.long_changes.clear();
   batch_.tables.clear();
+  batch_.last_commit.reset();
   if (has_news) {
     sent_at_ = now;
     ++announcement_round_;
@@ -219,6 +220,8 @@ void FeedReader::take_change(Bytes change) {
     return;
   }
   if (change.size() <= sizeof(DescriptionId)) fail_damaged_feed();
+  if (load<DescriptionId>(change.data()) == DescriptionId::message)
+    return take_emitted_message(change.substr(sizeof(DescriptionId)));
   KnownTable& table = table_described_by(load<DescriptionId>(change.data()));
   const Bytes message = change.substr(sizeof(DescriptionId));
   const char action = message.front();
@@ -240,6 +243,25 @@ void FeedReader::take_change(Bytes change) {
   write_message(position_, [&](Appender& out) {
     if (!append_unpacked_change(message, id, out, {table.binary_types, long_values, table.choice_of_columns}))
       fail_damaged_feed();
+  });
+}
+
+void FeedReader::take_emitted_message(Bytes stored) {
+  if (!options_.has_messages) return;
+  const size_t end_of_prefix = stored.find('\0');
+  if (end_of_prefix == Bytes::npos) fail_damaged_feed();
+  const Bytes content = stored.substr(end_of_prefix + 1);
+  if (!std::exchange(has_begun_, true)) add_begin();
+  add_truncation();
+  write_message(position_, [&](Appender& out) {
+    constexpr char transactional = 1;
+    out.put('M').put(transactional).put(big_endian(raw(position_)));
+    out.put_raw(stored.substr(0, end_of_prefix + 1)).put(big_endian(static_cast<uint32_t>(content.size())));
+    if (content.size() < long_change_bytes) {
+      out.put_raw(content);
+    } else {
+      batch_.long_values.push_back({out.size(), content});
+    }
   });
 }
 
@@ -289,7 +311,7 @@ FeedReader::KnownTable& FeedReader::table_described_by(DescriptionId id) {
   }
   if (table.relation.id == table.whole) std::erase(table.actions, 'T');
   if (table.relation.messages.empty() && !table.actions.empty()) fail_damaged_feed();
-  if (in_binary_ && !table.actions.empty()) table.binary_types = table.relation.built_in_types();
+  if (options_.in_binary && !table.actions.empty()) table.binary_types = table.relation.built_in_types();
   if (tables_.size() == most_known_tables) {
     tables_.clear();
     announced_.clear();
@@ -323,6 +345,7 @@ void FeedReader::add_begin() {
 }
 
 void FeedReader::add_commit() {
+  batch_.last_commit = end_;
   add_truncation();
   write_message(end_, [this](Appender& out) {
     out.put('C').put('\0').put(big_endian(raw(end_) - 1)).put(big_endian(raw(end_)));

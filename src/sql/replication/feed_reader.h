@@ -19,6 +19,12 @@
 
 namespace spillway::sql {
 
+// The options of pgoutput that change what is sent.
+struct OutputOptions {
+  bool in_binary = false;
+  bool has_messages = false;  // Those of pg_logical_emit_message().
+};
+
 class FeedReader {
  public:
   struct Batch {
@@ -27,6 +33,7 @@ class FeedReader {
     std::forward_list<std::string> long_changes;  // Into which those point.
     // The relations that they are about, each with its partitioned table or zero.
     std::set<std::pair<ObjectId, ObjectId>> tables;
+    std::optional<FeedPosition> last_commit;  // The end of that transaction.
   };
 
   // As they are at the reader's start.
@@ -34,7 +41,7 @@ class FeedReader {
 
   // It begins with the first transaction that ends after `start`.
   FeedReader(Database& database, ReplicationSlots& slots, const ReplicationSlot& slot,
-             Publications publications, FeedPosition start, bool in_binary);
+             Publications publications, FeedPosition start, OutputOptions options);
 
   // Null if it has caught up. The batch lasts until the next call. Fails with 55000 if the slot is lost,
   // and is of no use after any failure. The messages say that they were sent `now`.
@@ -60,6 +67,7 @@ class FeedReader {
   void take_piece(FeedPosition end, Bytes value);
   void make_room_for_next_change();
   void take_change(Bytes change);
+  void take_emitted_message(Bytes stored);
   void announce(KnownTable& table);
   KnownTable& table_described_by(DescriptionId id);
   template <typename Append>
@@ -73,7 +81,7 @@ class FeedReader {
   const std::string slot_;
   const ObjectId database_;
   const Publications publications_;
-  const bool in_binary_;
+  const OutputOptions options_;
   Transaction transaction_;
   std::optional<View> view_;  // These three, while a segment is read.
   TreeId tree_{};             // That of the piece in hand.

@@ -229,7 +229,7 @@ void ReplicationCommands::start(Words& words) {
 
   for (const auto& [option, value] : options) {
     if (option == "proto_version" || option == "publication_names" || option == "binary") continue;
-    // The first only allows a transaction to come before its commit, and nothing here emits messages.
+    // The first only allows a transaction to come before its commit.
     const bool is_met = option == "streaming" || option == "messages";
     if ((!is_met && option != "two_phase") || (is_turned_on(options, option) && !is_met))
       unsupported(fmt::format("the option {} of pgoutput", option));
@@ -238,7 +238,9 @@ void ReplicationCommands::start(Words& words) {
   reject(version != "1" && version != "2" && version != "3", "a proto_version other than 1, 2 or 3");
   std::vector<std::string> publications = list_setting(options["publication_names"]);
   if (publications.empty()) fail(sqlstate::invalid_parameter_value, "publication_names parameter missing");
-  stream_changes(session_, slot, position, std::move(publications), is_turned_on(options, "binary"));
+  stream_changes(
+      session_, slot, position, std::move(publications),
+      {.in_binary = is_turned_on(options, "binary"), .has_messages = is_turned_on(options, "messages")});
   session_.client.complete({"COPY", 0});
 }
 

@@ -16,11 +16,11 @@ bool is_absent_parameter(std::string_view name) {
       " log_parameter_max_length log_parameter_max_length_on_error log_parser_stats log_planner_stats"
       " log_replication_commands log_statement log_statement_sample_rate log_statement_stats"
       " log_temp_files log_transaction_sample_rate max_stack_depth restrict_nonsystem_relation_kind"
-      " session_preload_libraries stats_fetch_consistency tcp_keepalives_count tcp_keepalives_idle"
-      " tcp_keepalives_interval tcp_user_timeout temp_file_limit timezone_abbreviations trace_notify"
+      " session_preload_libraries stats_fetch_consistency"
+      " temp_file_limit timezone_abbreviations trace_notify"
       " trace_sort track_activities track_counts track_functions track_io_timing track_wal_io_timing"
       " update_process_title wal_compression wal_consistency_checking wal_init_zero"
-      " wal_recycle wal_sender_timeout wal_skip_threshold xmlbinary zero_damaged_pages ";
+      " wal_recycle wal_skip_threshold xmlbinary zero_damaged_pages ";
   return name.find(' ') == std::string_view::npos &&
          names.find(" " + absl::AsciiStrToLower(std::string(name)) + " ") != std::string_view::npos;
 }

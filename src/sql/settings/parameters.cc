@@ -107,6 +107,23 @@ std::string memory(const Parameter& parameter, std::string_view value) {
   return quantity(parameter, value, memory_units);
 }
 
+// The settings of TCP are shown without their unit, as in PostgreSQL.
+std::string bare_quantity(const Parameter& parameter, std::string_view value, std::span<const Unit> units) {
+  const auto parsed = parse_quantity(value, units);
+  if (!parsed) invalid(parameter, value);
+  return std::to_string(*parsed);
+}
+
+std::string bare_milliseconds(const Parameter& parameter, std::string_view value) {
+  return bare_quantity(parameter, value, time_units);
+}
+
+std::string bare_seconds(const Parameter& parameter, std::string_view value) {
+  constexpr std::array<Unit, 7> units{
+      {{"d", 86'400}, {"h", 3600}, {"min", 60}, {"s", 1}, {"", 1}, {"ms", 0.001}, {"us", 0.000'001}}};
+  return bare_quantity(parameter, value, units);
+}
+
 constexpr std::string_view never = "-1";
 
 std::string duration_or_never(const Parameter& parameter, std::string_view value) {
@@ -144,11 +161,10 @@ std::string float_digits(const Parameter& parameter, std::string_view value) {
 }
 
 // P4: there is no switch that relaxes durability. A commit is on a majority of the nodes, which is all that
-// `local` and `remote_write` ask for.
+// `local` and `remote_write` ask for. A read on a standby sees every acknowledged commit, as with `remote_apply`.
 std::string durability(const Parameter& parameter, std::string_view value) {
   const std::string word = lower_case(value);
-  if (is_among(word, {"local", "remote_write"})) return word;
-  if (word == "remote_apply") not_honoured(parameter, value);
+  if (is_among(word, {"local", "remote_write", "remote_apply"})) return word;
   return fixed_boolean(parameter, value);
 }
 
@@ -250,7 +266,9 @@ constexpr Parameter parameters[] = {
     {.name = "default_table_access_method", .default_value = "heap", .canonical = fixed_word},
     {.name = "default_tablespace", .default_value = "", .canonical = fixed_word},
     {.name = "default_toast_compression", .default_value = "pglz", .canonical = fixed_word},
-    {.name = "default_transaction_deferrable", .default_value = "off", .canonical = fixed_boolean},
+    // No switch: a serializable transaction that only reads takes effect at its snapshot, so every snapshot is
+    // one that DEFERRABLE would wait for.
+    flag("default_transaction_deferrable", "off"),
     {.name = "default_transaction_isolation", .default_value = "read committed", .canonical = isolation},
     // Gains that a session cannot write by mistake. It is off, as in PostgreSQL, since most sessions write.
     // Turn it on for those that only report. Nothing was measured, and it has no journal entry.
@@ -371,11 +389,15 @@ constexpr Parameter parameters[] = {
     {.name = "statement_timeout", .default_value = "0", .canonical = duration},
     {.name = "synchronize_seqscans", .default_value = "on", .canonical = boolean},
     {.name = "synchronous_commit", .default_value = "on", .canonical = durability},
+    count("tcp_keepalives_count", "0", 0),
+    {.name = "tcp_keepalives_idle", .default_value = "0", .canonical = bare_seconds},
+    {.name = "tcp_keepalives_interval", .default_value = "0", .canonical = bare_seconds},
+    {.name = "tcp_user_timeout", .default_value = "0", .canonical = bare_milliseconds},
     amount("temp_buffers", "8MB", 800, 8),
     {.name = "temp_tablespaces", .default_value = "", .canonical = fixed_word},
     {.name = "TimeZone", .default_value = "UTC", .canonical = time_zone, .reported = true},
     {.name = "track_activity_query_size", .default_value = "1kB"},
-    {.name = "transaction_deferrable", .default_value = "off", .canonical = fixed_boolean},
+    flag("transaction_deferrable", "off"),
     {.name = "transaction_isolation", .default_value = "read committed", .canonical = isolation},
     {.name = "transaction_read_only", .default_value = "off", .canonical = boolean},
     {.name = "transaction_timeout", .default_value = "0", .canonical = fixed_word},
@@ -392,6 +414,7 @@ constexpr Parameter parameters[] = {
     count("vacuum_multixact_freeze_min_age", "5000000", 0, 1000000000),
     count("vacuum_multixact_freeze_table_age", "150000000", 0, 2000000000),
     {.name = "wal_level", .default_value = "logical"},
+    {.name = "wal_sender_timeout", .default_value = "1min", .canonical = duration},
     amount("work_mem", "64MB", 64),
     {.name = "xmloption", .default_value = "content", .canonical = fixed_word},
 };
@@ -435,6 +458,8 @@ ParameterDescription describe(const Parameter& parameter) {
   if (canonical == duration || canonical == duration_or_never)
     return {"integer", "ms",
             [](std::string_view value) { return std::to_string(duration_setting(value).count()); }};
+  if (canonical == bare_milliseconds) return {"integer", "ms"};
+  if (canonical == bare_seconds) return {"integer", "s"};
   if (canonical == memory && parameter.unit_kb == 8)
     return {"integer", "8kB",
             [](std::string_view value) { return std::to_string(memory_setting(value) / 8192); }};

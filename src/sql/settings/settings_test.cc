@@ -26,6 +26,13 @@ TEST(Settings, ValuesAreShownAsPostgresSpellsThem) {
   EXPECT_EQ(outcome_of("default_transaction_read_only", "TRUE"), "on");
 }
 
+TEST(Settings, ThoseOfTcpTakeAUnitAndShowNone) {
+  EXPECT_EQ(outcome_of("tcp_keepalives_idle", "2min"), "120");
+  EXPECT_EQ(outcome_of("tcp_keepalives_interval", "45"), "45");
+  EXPECT_EQ(outcome_of("tcp_user_timeout", "3s"), "3000");
+  EXPECT_EQ(outcome_of("tcp_keepalives_idle", "-1"), "22023");
+}
+
 TEST(Settings, WhatWouldNotBeHonouredIsRefused) {
   EXPECT_EQ(outcome_of("synchronous_commit", "off"), "0A000");
   EXPECT_EQ(outcome_of("deadlock_timeout", "2000"), "2s");

@@ -89,7 +89,12 @@ std::unique_ptr<Command> plan_show(const ast::ShowStmt& statement) {
 void set_transaction_modes(SessionState& session, ast::List<ast::Option> modes, std::string_view prefix,
                            bool local) {
   for (const ast::Option& mode : modes) {
-    session.rights.change_setting(fmt::format("{}{}", prefix, mode.name), mode.value, local);
+    const std::string name = fmt::format("{}{}", prefix, mode.name);
+    if (name == "transaction_deferrable" && session.block.is_under_way() &&
+        mode.value != session.settings.show(name))
+      fail(sqlstate::active_sql_transaction,
+           "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+    session.rights.change_setting(name, mode.value, local);
   }
   session.block.adopt_settings();
 }

@@ -40,6 +40,7 @@ class EndTransaction final : public Command {
     if (!chains_) return end(session);
 
     const TransactionOptions options = session.block.options_to_chain(commits_);
+    const std::string deferrable = session.settings.show("transaction_deferrable");
     const Completion completion = end(session);
     // From here on an error would be taken for that of the commit. The next statement notices what has come.
     const auto finish = io::InterruptScope::uninterruptible();
@@ -48,6 +49,7 @@ class EndTransaction final : public Command {
     session.block.make_explicit();
     session.set_setting("transaction_isolation", name_of(options.isolation), true);
     session.set_setting("transaction_read_only", options.read_only ? "on" : "off", true);
+    session.set_setting("transaction_deferrable", deferrable, true);
     session.block.note_chained();
     return completion;
   }

@@ -87,11 +87,6 @@ constexpr ComputedRelation all_empty_relations[] = {
      "n_distinct float4, most_common_vals text, most_common_freqs float4[], histogram_bounds text, "
      "correlation float4, most_common_elems text, most_common_elem_freqs float4[], "
      "elem_count_histogram float4[]"},
-    {"pg_stat_replication", 12209,
-     "pid int4, usesysid oid, usename name, application_name text, client_addr text, client_hostname text,"
-     " client_port int4, backend_start timestamptz, backend_xmin oid, state text, sent_lsn pg_lsn, "
-     "write_lsn pg_lsn, flush_lsn pg_lsn, replay_lsn pg_lsn, write_lag interval, flush_lag interval, "
-     "replay_lag interval, sync_priority int4, sync_state text, reply_time timestamptz"},
     {"pg_user_mappings", 12210,
      "umid oid, srvid oid, srvname name, umuser oid, usename name, umoptions text[]"},
     {"attributes", 12212,

@@ -159,6 +159,12 @@ constexpr ComputedRelation all_filled_relations[] = {
      "state_change timestamptz?, wait_event_type text?, wait_event text?, state text?, backend_xid oid?, "
      "backend_xmin oid?, query_id int8?, query text, backend_type text?",
      fill_activity},
+    {"pg_stat_replication", 12209,
+     "pid int4, usesysid oid, usename name, application_name text, client_addr text?, client_hostname text?,"
+     " client_port int4?, backend_start timestamptz?, backend_xmin oid?, state text?, sent_lsn pg_lsn?, "
+     "write_lsn pg_lsn?, flush_lsn pg_lsn?, replay_lsn pg_lsn?, write_lag interval?, flush_lag interval?, "
+     "replay_lag interval?, sync_priority int4?, sync_state text?, reply_time timestamptz?",
+     fill_streams},
     {"pg_stat_progress_create_index", 12030,
      "pid int4, datid oid, datname name, relid oid?, index_relid oid?, command text?, phase text?, "
      "lockers_total int8?, lockers_done int8?, current_locker_pid int8?, blocks_total int8?, "

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/memory_account.h"
+#include "sql/activity/registry.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/publication.h"
 #include "sql/executor/session_state.h"
@@ -96,6 +97,35 @@ Value replayed_position(Call call) {
   return call.host().setting("in_hot_standby") == "on" ? current_position(call) : Value::null();
 }
 
+// A message gets its position only with its commit. So this gives one from which a stream would have it.
+Value emit_message(Call call, bool is_transactional, std::string_view prefix, std::string_view content) {
+  const Execution& execution = Execution::of(call.context);
+  reject(execution.has_helpers(), "pg_logical_emit_message in a change of a table");
+  reject(!is_transactional, "a message of the change feed that is not transactional");
+  SessionState& session = execution.session();
+  session.block.require_writable("pg_logical_emit_message()");
+  const Value position = current_position(call);
+  session.block.captured_changes(session).add_message(prefix, content);
+  return position;
+}
+
+void amend_progress(RowWriter& writer, const StreamProgress& progress) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 3> columns{
+      {{"write_lsn", "write_lag"}, {"flush_lsn", "flush_lag"}, {"replay_lsn", "replay_lag"}}};
+  writer.amend({{"state", progress.has_caught_up ? "streaming" : "catchup"},
+                {"sent_lsn", as_lsn(progress.sent)},
+                {"sync_priority", 0},
+                {"sync_state", "async"}});
+  if (progress.reply_time) writer.amend({{"reply_time", *progress.reply_time}});
+  for (size_t i = 0; i < columns.size(); ++i) {
+    const auto& [position, lag] = progress.stages.at(i);
+    if (position != FeedPosition{}) writer.amend({{columns.at(i).first, as_lsn(position)}});
+    if (!lag) continue;
+    const Interval interval{.micros = std::chrono::floor<std::chrono::microseconds>(*lag).count()};
+    writer.amend({{columns.at(i).second, Value::of_interval(interval, writer.arena())}});
+  }
+}
+
 }  // namespace
 
 void fill_publications(RowWriter& writer) {
@@ -168,6 +198,25 @@ void fill_replication_slots(RowWriter& writer) {
   }
 }
 
+void fill_streams(RowWriter& writer) {
+  SessionState& own = writer.execution().session();
+  const Authority& reader = own.rights.authority_to("read pg_stat_replication");
+  for (const ReplicationSlot& slot : own.workspace.replication_slots().all()) {
+    const ReplicationSlot::Claim claim = slot.claim.lock();
+    const auto sender = claim && slot.stream ? own.activity.registry().report_of(*claim) : std::nullopt;
+    if (!sender) continue;
+    writer.add({{"pid", sender->backend_id},
+                {"usesysid", sender->user.id()},
+                {"usename", sender->user.name},
+                {"application_name", sender->application_name}});
+    if (!reader.may_watch(sender->user.name)) continue;
+    writer.amend({{"backend_start", timestamp_of(sender->session_start)}});
+    if (sender->client)
+      writer.amend({{"client_addr", sender->client->host}, {"client_port", sender->client->port}});
+    if (reader.has(predefined_role::read_all_stats)) amend_progress(writer, *slot.stream);
+  }
+}
+
 Routines publication_routines() {
   using enum TypeId;
   constexpr Stability each_time = Stability::volatile_call;
@@ -192,6 +241,8 @@ Routines publication_routines() {
       {"pg_get_replica_identity_index", {regclass}, oid, strict<replica_identity_index>, Stability::stable},
       {"pg_last_wal_receive_lsn", {}, pg_lsn, strict<replayed_position>, each_time},
       {"pg_last_wal_replay_lsn", {}, pg_lsn, strict<replayed_position>, each_time},
+      {"pg_logical_emit_message", {boolean, text, bytea}, pg_lsn, strict<emit_message>, each_time},
+      {"pg_logical_emit_message", {boolean, text, text}, pg_lsn, strict<emit_message>, each_time},
       {"pg_relation_is_publishable", {regclass}, boolean, strict<is_publishable>, Stability::stable},
       {"spillway_feed_lsn", {}, pg_lsn, strict<current_position>, each_time},
   };

@@ -11,6 +11,7 @@ void fill_publications(RowWriter& writer);
 void fill_publication_members(RowWriter& writer);
 void fill_publication_tables(RowWriter& writer);
 void fill_replication_slots(RowWriter& writer);
+void fill_streams(RowWriter& writer);
 
 Routines publication_routines();
 
