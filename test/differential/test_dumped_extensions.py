@@ -12,6 +12,7 @@ SEAL = "digest(body, 'sha256')"
 USES = {
     "generated column": f"ALTER TABLE entry ADD seal bytea GENERATED ALWAYS AS ({SEAL}) STORED",
     "check": f"ALTER TABLE entry ADD CHECK (length(public.{SEAL}) = 32)",
+    "hmac": "ALTER TABLE entry ADD seal bytea GENERATED ALWAYS AS (public.hmac(body, 'key', 'sha256')) STORED",
     "index": f"CREATE UNIQUE INDEX ON entry ({SEAL})",
     "view": f"CREATE VIEW v AS SELECT {SEAL.upper().replace('SHA', 'sha')}, public.{SEAL} AS again FROM entry",
     "materialized view": f"CREATE MATERIALIZED VIEW v AS SELECT {SEAL} FROM entry",
@@ -25,6 +26,15 @@ USES = {
     "beside a user's digest": f"""CREATE SCHEMA other; CREATE UNIQUE INDEX ON entry ({SEAL});
                                   CREATE FUNCTION digest(text, text) RETURNS bytea LANGUAGE sql AS 'SELECT NULL::bytea'""",
 }
+
+
+def test_hmac_gives_what_pgcrypto_does(twins):
+    twins.check("CREATE EXTENSION pgcrypto")
+    for algorithm in ("md5", "sha1", "sha224", "SHA256", "sha384", "sha512", "none", ""):
+        for kind in ("text", "bytea"):
+            twins.check(f"""SELECT hmac(repeat('é', size)::{kind}, repeat('k', key)::{kind}, '{algorithm}')
+                            FROM unnest(ARRAY[0, 1, 1000, NULL]) size, unnest(ARRAY[0, 1, 64, 65, 128, 129, NULL]) key""")
+            twins.check("COMMIT")
 
 
 @known_bug("an extension in another schema", case="function that names another schema")

@@ -7,7 +7,7 @@
 namespace spillway::sql {
 
 std::optional<std::string_view> extension_of_function(std::string_view function) {
-  if (function == "digest" || function == "gen_random_bytes") return "pgcrypto";
+  if (function == "digest" || function == "hmac" || function == "gen_random_bytes") return "pgcrypto";
   if (function.starts_with("uuid_generate_") || function.starts_with("uuid_ns_") || function == "uuid_nil")
     return "uuid-ossp";
   return std::nullopt;

@@ -1,5 +1,7 @@
-// The functions of the extensions pgcrypto and uuid-ossp that make ids. The layouts are those of RFC 4122.
+// The functions of the extensions pgcrypto and uuid-ossp that make ids and digests. The layouts of UUIDs are
+// those of RFC 4122.
 #include <openssl/evp.h>
+#include <openssl/hmac.h>
 
 #include <algorithm>
 
@@ -47,6 +49,23 @@ std::string uuid_of_time(Call call) {
   return with_uuid_version(std::move(bytes), 1);
 }
 
+[[noreturn]] void fail_at_algorithm(std::string_view algorithm) {
+  fail(sqlstate::invalid_parameter_value, R"(Cannot use "{}": No such hash algorithm)", algorithm);
+}
+
+std::string hmac_named(std::string_view bytes, std::string_view key, std::string_view algorithm) {
+  const EVP_MD* const method = EVP_get_digestbyname(std::string(algorithm).c_str());
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  if (bytes.size() + key.size() > MiB) give_way_before_long_step();
+  // To OpenSSL a null key means the one that was used before.
+  if (method == nullptr || HMAC(method, key.empty() ? "" : key.data(), static_cast<int>(key.size()),
+                                reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                                digest.data(), &size) == nullptr)
+    fail_at_algorithm(algorithm);
+  return {digest.begin(), digest.begin() + size};
+}
+
 std::string digest_named(std::string_view bytes, std::string_view algorithm) {
   const EVP_MD* const method = EVP_get_digestbyname(std::string(algorithm).c_str());
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
@@ -54,7 +73,7 @@ std::string digest_named(std::string_view bytes, std::string_view algorithm) {
   if (bytes.size() > MiB) give_way_before_long_step();
   if (method == nullptr ||
       EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, method, nullptr) != 1) {
-    fail(sqlstate::invalid_parameter_value, R"(Cannot use "{}": No such hash algorithm)", algorithm);
+    fail_at_algorithm(algorithm);
   }
   return {digest.begin(), digest.begin() + size};
 }
@@ -80,6 +99,8 @@ Routines identifier_routines() {
       {"digest", {bytea, text}, bytea, strict<digest_named>},
       {"digest", {text, text}, bytea, strict<digest_named>},
       {"gen_random_bytes", {int4}, bytea, strict<random_byte_string>, volatile_call},
+      {"hmac", {bytea, bytea, text}, bytea, strict<hmac_named>},
+      {"hmac", {text, text, text}, bytea, strict<hmac_named>},
       {"uuid_generate_v1", {}, uuid, strict<uuid_of_time>, volatile_call},
       {"uuid_generate_v1mc", {}, uuid, strict<uuid_of_time>, volatile_call},
       {"uuid_generate_v3", {uuid, text}, uuid, strict<uuid_of_name<3>>},
@@ -93,13 +114,11 @@ Routines identifier_routines() {
       {"crypt", {text, text}, text, nullptr},
       {"gen_salt", {text}, text, nullptr},
       {"gen_salt", {text, int4}, text, nullptr},
-      {"hmac", {bytea, bytea, text}, bytea, nullptr},
-      {"hmac", {text, text, text}, bytea, nullptr},
   };
 }
 
 bool is_extension_function(std::string_view name) {
-  return name.starts_with("uuid_") || name.starts_with("gen_random_") || name == "digest";
+  return name.starts_with("uuid_") || name.starts_with("gen_random_") || name == "digest" || name == "hmac";
 }
 
 }  // namespace spillway::sql
