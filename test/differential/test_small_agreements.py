@@ -82,3 +82,10 @@ def test_a_setval_may_take_back_what_its_own_migration_drew(twins, target):
     twins.check("CREATE TABLE t (id serial); INSERT INTO t SELECT FROM generate_series(1, 3)")
     assert not twins.check(f"ALTER TABLE t ADD n int DEFAULT nextval('t_id_seq'); SELECT setval('t_id_seq', {target}) FROM t").sqlstate
     twins.check("INSERT INTO t DEFAULT VALUES RETURNING *")
+
+
+def test_bytes_are_encoded_and_decoded_with_escapes(twins):
+    twins.check(f"SELECT encode(b, 'escape'), decode(encode(b, 'escape'), 'escape') = b FROM decode('{bytes(range(256)).hex()}', 'hex') b")
+    for text in ("", "é", r"\\x41", r"\x41", r"a\101\377", r"\400", r"\18", r"\10", "a\\", r"\-01", r"\\\\"):
+        twins.check(f"SELECT decode('{text}', 'escape')")
+        twins.check("COMMIT")

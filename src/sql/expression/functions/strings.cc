@@ -240,7 +240,21 @@ std::string digest(Text bytes, const EVP_MD* algorithm) {
   return result;
 }
 
+std::string encode_with_escapes(Text bytes) {
+  std::string text;
+  for (const char byte : bytes) {
+    check_for_interrupts();
+    if (byte == '\0' || static_cast<uint8_t>(byte) >= 0x80) {
+      fmt::format_to(std::back_inserter(text), "\\{:03o}", static_cast<uint8_t>(byte));
+    } else {
+      text.append(byte == '\\' ? 2 : 1, byte);
+    }
+  }
+  return text;
+}
+
 std::string encode(Text bytes, Text format) {
+  if (format == "escape") return encode_with_escapes(bytes);
   std::string text;
   if (format == "hex") {
     append_hex(bytes, text);
@@ -283,6 +297,12 @@ std::string decode_base64(Text text) {
 
 Text decode(Call call, Text text, Text format) {
   if (format == "hex") return parse_hex(text, call.arena());
+  if (format == "escape") {
+    // It would be taken for the other notation.
+    if (text.starts_with("\\x"))
+      fail(sqlstate::invalid_text_representation, "invalid input syntax for type bytea");
+    return parse_bytea(text, call.arena());
+  }
   if (format != "base64") unsupported(fmt::format("encoding \"{}\"", format));
   return call.arena().copy(decode_base64(text));
 }
