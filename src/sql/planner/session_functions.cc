@@ -5,6 +5,7 @@
 
 #include "sql/executor/sequences.h"
 #include "sql/executor/sleep.h"
+#include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
 
 namespace spillway::sql {
@@ -48,7 +49,17 @@ const Signature signatures[] = {
     {"pg_sleep", sleep_call, 1, {TypeId::float8}, TypeId::void_type},
 };
 
+int64_t depth_of_triggers(Call call) {
+  return Execution::of(call.context).session().functions().trigger_depth();
+}
+
 }  // namespace
+
+const Routine& trigger_depth_routine() {
+  static const Routine routine{
+      "pg_trigger_depth", {}, TypeId::int4, strict<depth_of_triggers>, Stability::stable};
+  return routine;
+}
 
 const Expression* bind_session_function(std::string_view name, Expressions arguments, Planner& planner) {
   const auto* signature = std::ranges::find_if(signatures, [&](const Signature& candidate) {

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/user_type.h"
 #include "sql/executor/sequences.h"
+#include "sql/expression/binding/builtin_names.h"
 #include "sql/expression/logic.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/deparse.h"
@@ -11,6 +12,7 @@
 #include "sql/planner/clause.h"
 #include "sql/planner/indexes.h"
 #include "sql/planner/partitions.h"
+#include "sql/planner/session_functions.h"
 #include "sql/planner/triggers.h"
 #include "sql/types/codecs/codec.h"
 
@@ -43,6 +45,17 @@ class CheckClause : public Clause {
             : std::nullopt;
     return plain ? make_call(ExpressionKind::function, *plain, arguments, planner_.binder())
                  : Clause::function(name, arguments);
+  }
+};
+
+// A trigger guards itself against recursion with pg_trigger_depth(), which needs the session.
+class WhenClause final : public CheckClause {
+ public:
+  using CheckClause::CheckClause;
+
+  std::span<const Routine> system_routines(const ast::ObjectName& name) override {
+    const Routine& depth = trigger_depth_routine();
+    return {&depth, may_be_builtin(name) && name.name == depth.name ? 1U : 0U};
   }
 };
 
@@ -166,7 +179,7 @@ const Expression* bind_over_names(const ast::Expr& expression, const Names& name
 const Expression* bind_trigger_condition(const ast::Expr& expression, const Table& table, Planner& planner) {
   Names names("old", columns_of(table, 0, planner.arena()));
   names.add({"new", columns_of(table, static_cast<Slot>(table.columns.size()), planner.arena())});
-  return CheckClause(planner, names, "WHEN").bind_condition(&expression);
+  return WhenClause(planner, names, "WHEN").bind_condition(&expression);
 }
 
 const Expression* bind_conversion(const ast::Expr& expression, const Table& old, const Column& column,

@@ -13,6 +13,7 @@
 #include "sql/expression/strict.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/definitions.h"
+#include "sql/planner/session_functions.h"
 #include "sql/settings/parameters.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
@@ -105,8 +106,6 @@ constexpr auto rule_definition = part_definition<listed_rules, &DefinitionWriter
 
 Value plain_trigger_definition(Call call, int64_t oid) { return trigger_definition(call, oid, false); }
 Value plain_rule_definition(Call call, int64_t oid) { return rule_definition(call, oid, false); }
-
-int64_t trigger_depth(Call call) { return Execution::of(call.context).session().functions().trigger_depth(); }
 
 void describe_parameters(RowWriter& writer, const StoredFunction& function) {
   std::vector<Value> inputs;
@@ -305,7 +304,7 @@ Routines stored_function_routines() {
       {"pg_get_triggerdef", {oid, boolean}, text, strict<trigger_definition>, Stability::stable},
       {"pg_get_ruledef", {oid}, text, strict<plain_rule_definition>, Stability::stable},
       {"pg_get_ruledef", {oid, boolean}, text, strict<rule_definition>, Stability::stable},
-      {"pg_trigger_depth", {}, int4, strict<trigger_depth>, Stability::stable},
+      trigger_depth_routine(),
   };
 }
 

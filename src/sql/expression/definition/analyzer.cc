@@ -400,7 +400,7 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
   } else if (converts_to_json(function) || function.find("_extract_path") != std::string_view::npos) {
     if (!function.ends_with("_text"))
       term.type = function.find("jsonb") != std::string_view::npos ? jsonb : json;
-  } else if (function == "num_nulls" || function == "num_nonnulls") {
+  } else if (function == "num_nulls" || function == "num_nonnulls" || function == "pg_trigger_depth") {
     term.type = int4;
   } else if (function == "concat_ws" || function == "format") {
     require_valid(!term.arguments.empty());
