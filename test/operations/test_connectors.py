@@ -18,7 +18,7 @@ WITH_MESSAGES = ", messages 'true'"
 
 
 class Publisher(Postgres):
-    SETTINGS = Postgres.SETTINGS | dict(wal_level="logical")
+    SETTINGS = Postgres.SETTINGS | {"wal_level": "logical"}
 
 
 def run(dsn, *statements):
@@ -71,7 +71,8 @@ def message_of(content):
 def drawn_transaction(draws, number):
     def step(place):
         text = EMIT.format(f"repeat('{place}', {draws.choice([0, 1, 30, 30, 3000, 40_000, 70_000, 300_000])})")
-        return draws.choice([text, text, EMIT.format(r"'\x00ff00'::bytea"), EMIT.format("NULL::text"), f"TRUNCATE t; {text}; INSERT INTO t VALUES (0)",
+        return draws.choice([text, text, EMIT.format(r"'\x00ff00'::bytea"), EMIT.format("NULL::text"),
+                             f"TRUNCATE t; {text}; INSERT INTO t VALUES (0)",
                              f"INSERT INTO t VALUES ({number}{place})", "INSERT INTO unpublished VALUES (1)",
                              f"SAVEPOINT s; {text}; ROLLBACK TO s",
                              # Without the write, PostgreSQL would send the next change before the message.
