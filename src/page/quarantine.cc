@@ -38,6 +38,10 @@ bool passes_on_damage(Bytes stored, const Edit& patch) {
   const Bytes ours = stored.substr(std::min<size_t>(patch.offset, stored.size()));
   for (size_t at = 0; at < std::min(ours.size(), patch.before.size()); ++at) {
     if (ours[at] == patch.before[at]) continue;
+    // It is where it was, as seen from either end. That needs no context, which a short column would lack.
+    for (const size_t place : {at, at + patch.after.size() - patch.before.size()}) {
+      if (place < patch.after.size() && patch.after[place] == patch.before[at]) return true;
+    }
     const size_t first = at - std::min(at, context_bytes);
     const Bytes up_to_it = patch.before.substr(first, at + 1 - first);
     const Bytes from_it = patch.before.substr(at, context_bytes + 1);

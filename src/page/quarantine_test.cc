@@ -55,6 +55,22 @@ TEST_F(Quarantine, AnUpdateThatMovesTheDamageLeavesAMarkThatTravelsWithTheImage)
   EXPECT_TRUE(copy.has_failed_a_proof());
 }
 
+// As a flag between a balance and a time, or in the last column.
+TEST_F(Quarantine, SoDoesOneThatKeepsADamagedByteCloseToThoseThatItChanges) {
+  const Page sound = page;
+  const std::string flag = with(row, 200, "?");
+  const std::string last = with(row, 399, "?");
+  for (const auto& [damaged, committed] : {std::pair{flag, with(with(flag, 198, "ab"), 201, "cd")},
+                                           {flag, with(flag, 198, "ab").insert(201, "longer")},
+                                           {last, with(last, 397, "ab").insert(397, "longer")},
+                                           {flag, with(flag, 201, "cd").insert(200, "longer")}}) {
+    page = sound;
+    change().update("a", damaged, committed);
+    expect_quarantine();
+    EXPECT_TRUE(page.has_failed_a_proof()) << committed;
+  }
+}
+
 TEST_F(Quarantine, DamageThatLooksLikeOneBitButGoesOnBeyondThePatchIsNotForced) {
   const std::string damaged = with(row, 9, "s??");
   change().update("a", damaged, with(damaged, 9, "7"));
