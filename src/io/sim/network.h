@@ -33,6 +33,9 @@ class SimulatedNetwork {
   // Each of the host's connections then carries only so much in each direction. Zero ends the limit.
   void limit_bandwidth(const std::string& host, uint64_t bytes_per_second);
 
+  // At first, one read in ten gives only a part of what has arrived.
+  void set_short_reads(bool happen) { has_short_reads_ = happen; }
+
   bool carries(const std::string& from, const std::string& to) const;
 
   // Breaks all of the host's connections, losing what is under way.
@@ -54,6 +57,7 @@ class SimulatedNetwork {
 
   Timeline& timeline_;
   Delay delay_{std::chrono::microseconds(20), std::chrono::microseconds(200)};
+  bool has_short_reads_ = true;
   std::map<std::string, Delay> extra_delays_;
   std::map<std::string, uint64_t> bandwidths_;
   std::set<std::pair<std::string, std::string>> cuts_;

@@ -40,7 +40,7 @@ class SimulatedSocket final : public Socket {
 
     Random& random = network_.timeline_.random();
     const size_t count =
-        take_arrived_bytes(random.chance(chance_of_short_read)
+        take_arrived_bytes(network_.has_short_reads_ && random.chance(chance_of_short_read)
                                ? buffer.first(1 + random.below(std::min(buffer.size(), ours_.incoming_bytes)))
                                : buffer);
     heard_at_ = time();

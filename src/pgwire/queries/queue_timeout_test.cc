@@ -33,16 +33,11 @@ constexpr std::string_view insert = "INSERT INTO t VALUES (1)";
 
 TEST(QueueTimeout, EveryTransactionThatCameWithTheRefusedOneIsRefusedToo) {
   behind_a_crowd([](TestServer& server, TestClient& late) {
-    // The simulation cuts some reads short, and the rest of such a message queues anew.
-    bool has_queued_once = false;
-    for (int attempt = 0; attempt < 3 && !has_queued_once; ++attempt) {
-      const auto timeouts = metric_of(*server.server, "queue_timeouts_total");
-      late.send(query_message(insert) + run_message(insert) + frame('S'));
-      EXPECT_EQ(late.replies(20ms), "E(ERROR 53000) Z(I)");
-      EXPECT_EQ(late.replies(20ms), "E(ERROR 53000) Z(I)");
-      has_queued_once = metric_of(*server.server, "queue_timeouts_total") == timeouts + 1;
-    }
-    EXPECT_TRUE(has_queued_once);
+    server.network->set_short_reads(false);  // Or they might not come together.
+    late.send(query_message(insert) + run_message(insert) + frame('S'));
+    EXPECT_EQ(late.replies(20ms), "E(ERROR 53000) Z(I)");
+    EXPECT_EQ(late.replies(1ms), "E(ERROR 53000) Z(I)");
+    EXPECT_EQ(metric_of(*server.server, "queue_timeouts_total"), 1);
     ASSERT_OK(io::sleep_for(1s));
     EXPECT_THAT(server.server->trouble(), HasSubstr("is overloaded"));
     ASSERT_OK(io::sleep_for(4s));

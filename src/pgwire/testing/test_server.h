@@ -43,6 +43,7 @@ struct TestServer {
   txn::TestDatabase database;
   std::unique_ptr<sql::Engine> engine;
   std::unique_ptr<Server> server;
+  io::SimulatedNetwork* network = nullptr;  // Set by with_server().
 };
 
 // Runs `story` with a new server. Its machine is called localhost, so that it needs no password.
@@ -53,6 +54,7 @@ void with_server(ServerOptions options, Story story, size_t workers = 2) {
   simulation.run([&] {
     machine.run([&] {
       TestServer server(machine, std::move(options));
+      server.network = &simulation.network();
       story(server);
     });
   });
