@@ -43,7 +43,7 @@ def _note(dialogue: Dialogue, payment: tuple[int, int, int], answer: list[list[s
         return
     sqlstate = getattr(answer, "sqlstate", None)
     dialogue.steps.append([*payment, UNKNOWN if sqlstate in (None, "08007") else REFUSED, sqlstate])
-    # Only the first gateway is never stopped.
+    # Only the first gateway is never stopped, except for a restore.
     if not dialogue.connection.is_open() and not isinstance(answer, Silent) and dialogue.connection.dsn == dialogue.dsns[0]:
         dialogue.steps.append(["cut off", str(answer)])
 
@@ -82,6 +82,13 @@ CLIENTS = 12 * [([pay_whole, pay_whole, pay_in_flight, pay_in_steps], 0.002)]
 
 def read_final(connection: Connection) -> dict[str, str]:
     return dict(connection.run(["SELECT number, count(*) FROM cashier_slip GROUP BY number"])[0])
+
+
+def excuse_stop_of_gateways(history: list[Transaction], start: float, end: float) -> None:
+    """A restore stops the first gateway too. The payments of that time are judged as ever."""
+    for transaction in history:
+        if transaction.start <= end and start <= transaction.end:
+            transaction.steps[:] = [step for step in transaction.steps if step[0] != "cut off"]
 
 
 def check(history: list[Transaction], slips: dict[str, str]) -> Iterator[Violation]:

@@ -1,4 +1,4 @@
-"""Faults of gateways and of their links. They are drawn only for a cluster that has gateways, whose first is never stopped."""
+"""Faults of gateways and of their links. They are drawn only for a cluster that has gateways, whose first none of them stops."""
 import signal
 import time
 from collections.abc import Iterator

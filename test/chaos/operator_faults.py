@@ -76,6 +76,7 @@ class OperatorFaults(LastingFaults):
         rig, place = self._rig, Path(tempfile.mkdtemp(prefix="restores-", dir=self._trial.directory))
         with self.demand_health(), self._with_flags(rig.storage, {"--archive": place / "archive"}):
             self._trial.hold_back_feeds()
+            closed_at = time.monotonic()
             with self._in_private() as private_dsns:
                 self._trial.drain_slots(private_dsns)
                 if not self._succeeded("backup failed", rig.operate("backup", "--to", place / "source")):
@@ -83,11 +84,12 @@ class OperatorFaults(LastingFaults):
                 self._restore_under_a_new_id(place / "source")
                 self._spoil_the_lists(private_dsns)
                 self._succeeded("backup failed", rig.operate("backup", "--to", place / "daily" / "abandoned"))
-            with killed(*rig.databases, *self._with_disks()):
+            with killed(*self._with_clients(), *self._with_disks()):
                 refusal = self._restore_in_place(place / "source")
             if refusal:
                 self._note(f"refused: {refusal}")
                 self._restore_under_a_new_id(place / "source")
+            self._trial.stops_of_gateways.append((closed_at, time.monotonic()))
             self._trial.demand_commit()
             self._trial.renew_slots()
             self._use_up_the_log()
@@ -132,26 +134,29 @@ class OperatorFaults(LastingFaults):
         primary = self._rig.leader()
         return [link["address"] for link in json.loads(primary and primary.fetch("/status") or "{}").get("log_links", [])]
 
+    def _with_clients(self):
+        return self._rig.databases + self._rig.gateways
+
     @contextmanager
     def _in_private(self):
-        """Yields their new connection strings. The database nodes are dead at its end."""
+        """Yields their new connection strings. The database nodes and gateways are dead at its end."""
         def hidden(word):
             return re.sub(r"(?<=:)\d+$", lambda port: str(_PRIVATE_PORTS.get(int(port[0]), port[0])), str(word))
 
-        databases = self._rig.databases
-        commands = [node.command for node in databases]
-        with killed(*databases):
-            for node in databases:
+        nodes = self._with_clients()
+        commands = [node.command for node in nodes]
+        with killed(*nodes):
+            for node in nodes:
                 node.command = list(map(hidden, node.command))
         self._await_health()
         yield [f"{dsn} port={_PRIVATE_PORTS[CLIENT_PORT]}" for dsn in self._rig.dsns]
-        for node, command in zip(databases, commands):
+        for node, command in zip(nodes, commands):
             node.kill()
             node.command = command
 
     def _restore_under_a_new_id(self, backup):
         rig = self._rig
-        with killed(*rig.databases, *rig.memory, *self._with_disks()):
+        with killed(*self._with_clients(), *rig.memory, *self._with_disks()):
             rig.choose_cluster_id()
             for node in rig.databases:
                 shutil.rmtree(node.command[node.command.index("--dir") + 1], ignore_errors=True)

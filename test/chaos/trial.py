@@ -60,6 +60,7 @@ class Trial:
         self._own_records = collections.defaultdict(list)  # For each workload: audits of backups, and what was drained from its slot.
         self._with_slots = [name for name in self._workloads if hasattr(WORKLOADS[name], "SLOT")]
         self._slots_are_away = multiprocessing.Event()
+        self.stops_of_gateways = []  # From when to when all were stopped on purpose.
 
     def load(self):
         lists.create_tables(self._dsns)
@@ -175,6 +176,9 @@ class Trial:
 
     def _judge_workload(self, name):
         history = read_history(self.directory / f"{name}.jsonl") + self._own_records[name]
+        if excuse := getattr(WORKLOADS[name], "excuse_stop_of_gateways", None):
+            for start, end in self.stops_of_gateways:
+                excuse(history, start, end)
         final = _patiently(lambda: self._ask_leader(WORKLOADS[name].read_final))
         (self.directory / f"{name}-final.json").write_text(json.dumps(final))
         self._workloads[name].update(transaction.outcome for transaction in history)
