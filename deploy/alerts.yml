@@ -155,6 +155,53 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The archive of {{ $labels.instance }} is full or cannot be written. Writes stop when the log is full."}
 
+      # It has not archived what it had a minute ago.
+      - alert: SpillwayArchiveLags
+        expr: >
+          spillway_archive_lag_bytes > 0
+          and spillway_store_applied_position - spillway_archive_lag_bytes < spillway_store_applied_position offset 1m
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The archive of {{ $labels.instance }} is more than a minute behind the log."}
+
+      # For daily backups. The metric is 0 if there never was one, and a time far ahead proves nothing either.
+      - alert: SpillwayBackupOverdue
+        expr: abs(time() - max by (job) (spillway_last_backup_timestamp_seconds)) > 26 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "No backup of {{ $labels.job }} is known from the last 26 hours."}
+
+      # Only the primary reports slots, so the range bridges a failover.
+      - alert: SpillwaySlotLags
+        expr: max by (job) (last_over_time(spillway_slot_backlog_bytes[2m])) > 256 * 2^20
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The consumer of a replication slot of {{ $labels.job }} stays far behind."}
+
+      - alert: SpillwaySlotNearlyLost
+        expr: spillway_slot_seconds_left >= 0 < 600 and spillway_slot_backlog_bytes > 256 * 2^20
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            A replication slot of {{ $labels.job }} is lost in {{ $value | humanizeDuration }},
+            unless its consumer catches up.
+
+      - alert: SpillwaySlotLost
+        expr: max by (job) (last_over_time(spillway_lost_slots[2m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.job }} has a replication slot that is lost."}
+
+      - alert: SpillwayCertificateExpiresSoon
+        expr: spillway_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate in {{ $labels.file }} on {{ $labels.instance }} has less than two weeks left."}
+
+      - alert: SpillwayCertificateExpiresNow
+        expr: spillway_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: {severity: page}
+        annotations: {summary: "A certificate in {{ $labels.file }} on {{ $labels.instance }} has expired, or will within two days."}
+
       - alert: SpillwayEtcdUnreachable
         expr: min by (job) (spillway_etcd_reachable) == 0
         for: 10m

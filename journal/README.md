@@ -183,6 +183,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [Dividing the match of a regular expression](dividing-a-match.md)
 - [A verdict on each listed difference from PostgreSQL](differences-that-stay.md)
 - [Judges that had been loosened](strict-judges.md)
+- [Who knows how old the last backup is?](metrics-of-safekeeping.md)
 
 ## Checking, and what it found
 

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 #include <mutex>
 #include <vector>
 
@@ -15,6 +16,7 @@
 #include "base/memory_account.h"
 #include "base/units.h"
 #include "io/byte_queue.h"
+#include "io/certificate_expiry.h"
 #include "io/tls_groups.h"
 #include "io/tls_records.h"
 
@@ -377,45 +379,82 @@ bool is_numeric_host(const std::string& host) {
   return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
 }
 
-}  // namespace
-
-struct TlsContext::Shared {
+struct ReloadableContext {
   std::shared_ptr<SSL_CTX> current() const {
     const std::lock_guard lock(latch);
     return context;
   }
 
+  static std::vector<std::shared_ptr<ReloadableContext>> all_with_files() {
+    const std::lock_guard lock(latch);
+    std::vector<std::shared_ptr<ReloadableContext>> all;
+    for (const std::weak_ptr<ReloadableContext>& one : with_files) {
+      if (std::shared_ptr<ReloadableContext> alive = one.lock()) all.push_back(std::move(alive));
+    }
+    return all;
+  }
+
   static inline Latch latch;  // Also for the context of each.
-  static inline std::vector<std::weak_ptr<Shared>> with_files;
+  static inline std::vector<std::weak_ptr<ReloadableContext>> with_files;
 
   const TlsFiles files;
   std::shared_ptr<SSL_CTX> context;
 };
 
+// One whose date cannot be read is of no use to a peer either, so it counts as long expired.
+std::chrono::sys_seconds expiry_of(const X509* certificate) {
+  std::tm end{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &end) != 1) return {};
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&end)));
+}
+
+}  // namespace
+
+struct TlsContext::Shared : ReloadableContext {};
+
 Result<TlsContext> TlsContext::load(const TlsFiles& files) {
   ASSIGN_OR_RETURN(const std::shared_ptr<SSL_CTX> context, read_context(files));
   TlsContext loaded;
-  loaded.shared_ = std::make_shared<Shared>(files, context);
+  loaded.shared_ = std::make_shared<Shared>(ReloadableContext{files, context});
   const std::lock_guard lock(Shared::latch);
-  std::erase_if(Shared::with_files, [](const std::weak_ptr<Shared>& other) { return other.expired(); });
+  std::erase_if(Shared::with_files, [](const auto& other) { return other.expired(); });
   if (!files.certificate.empty() || !files.authority.empty()) Shared::with_files.push_back(loaded.shared_);
   return loaded;
 }
 
 Status TlsContext::reload_all() {
-  std::unique_lock lock(Shared::latch);
-  const std::vector<std::weak_ptr<Shared>> all = Shared::with_files;
-  lock.unlock();
   Status failure;
-  for (const std::weak_ptr<Shared>& one : all) {
-    const std::shared_ptr<Shared> shared = one.lock();
-    if (shared == nullptr) continue;
+  for (const std::shared_ptr<ReloadableContext>& shared : Shared::all_with_files()) {
     Result<std::shared_ptr<SSL_CTX>> context = read_context(shared->files);
     if (!context.ok()) failure = context.status();
     const std::lock_guard swapping(Shared::latch);
     if (context.ok()) shared->context.swap(*context);
   }
   return failure;
+}
+
+std::map<std::string, std::chrono::sys_seconds> certificate_expiries() {
+  std::map<std::string, std::chrono::sys_seconds> expiries;
+  const auto note = [&](const std::string& file, const X509* certificate) {
+    if (certificate == nullptr) return;
+    auto& earliest = expiries.try_emplace(file, std::chrono::sys_seconds::max()).first->second;
+    earliest = std::min(earliest, expiry_of(certificate));
+  };
+  const auto note_all = [&](const std::string& file, const STACK_OF(X509) * certificates) {
+    for (int index = 0; index < sk_X509_num(certificates); ++index)
+      note(file, sk_X509_value(certificates, index));
+  };
+  for (const std::shared_ptr<ReloadableContext>& loaded : ReloadableContext::all_with_files()) {
+    const std::shared_ptr<SSL_CTX> context = loaded->current();
+    note(loaded->files.certificate, SSL_CTX_get0_certificate(context.get()));
+    STACK_OF(X509)* chain = nullptr;
+    SSL_CTX_get0_chain_certs(context.get(), &chain);
+    note_all(loaded->files.certificate, chain);
+    STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context.get()));
+    note_all(loaded->files.authority, authorities);
+    sk_X509_pop_free(authorities, X509_free);
+  }
+  return expiries;
 }
 
 Result<TlsContext> TlsContext::self_signed() {

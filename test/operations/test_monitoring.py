@@ -49,8 +49,8 @@ def test_the_alert_rules_fire_as_meant():
     promtool("test", "rules", ALERTS.with_name("alerts_test.yml"))
 
 
-def test_every_alert_reads_metrics_that_exist_and_is_in_the_guide(start_cluster):
-    cluster = start_cluster(gateways=1)
+def test_every_alert_reads_metrics_that_exist_and_is_in_the_guide(start_cluster, tmp_path):
+    cluster = start_cluster(gateways=1, tls=True, archive=tmp_path / "archive")
     promtool("check", "metrics", text=cluster.fetch("gateway-0", "/metrics"))
     served = {series.split("{")[0] for name in ("database-0", "storage-0", "gateway-0") for series in cluster.metrics(name)}
     assert set(re.findall(r"spillway_\w+", ALERTS.read_text())) - served == set()

@@ -7,6 +7,7 @@
 #include "backup/backup.h"
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore_source.h"
+#include "cluster/registry/last_backup.h"
 #include "cluster/witnesses/backup_head.h"
 #include "storage/common/location.h"
 
@@ -105,6 +106,11 @@ Status back_up(Target& target, const BackupRequest& request) {
   fmt::print("{} holds the database as of {}, in {}{}.\n", request.location,
              backup::format_time(backup.as_of), format_size(backup.size_bytes),
              backup.base.empty() ? "" : " on top of " + backup.base);
+  cluster::LastBackup last_backup(target.environment(), target.etcd_endpoints(), target.cluster_id());
+  if (const Status recorded = last_backup.record(backup.as_of); !recorded.ok()) {
+    fmt::print(stderr, "The backup is whole, but the metric of the last backup will not show it: {}\n",
+               recorded.message());
+  }
   return {};
 }
 

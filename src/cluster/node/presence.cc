@@ -8,6 +8,7 @@
 #include "cluster/monitor/prometheus.h"
 #include "cluster/monitor/survey.h"
 #include "cluster/node/version.h"
+#include "io/certificate_expiry.h"
 
 namespace spillway::cluster {
 namespace {
@@ -49,12 +50,15 @@ Presence::Presence(io::Environment& environment, const NodeSettings& settings, c
       self_(settings.self),
       role_(role),
       registry_(environment, settings.etcd, settings.cluster),
+      last_backup_(environment, settings.etcd, settings.cluster),
       server_(environment, std::move(listener), [this](std::string_view path) { return answer(path); },
               {settings.monitor_token, {"/health", "/primary", "/replica"}}),
       tasks_(environment) {
   self_.id = role.id();
   offer_status();
-  if (!settings.etcd.empty()) tasks_.spawn([this] { stay_registered(); });
+  if (settings.etcd.empty()) return;
+  tasks_.spawn([this] { stay_registered(); });
+  if (self_.kind == NodeKind::database) tasks_.spawn([this] { follow_backups(); });
 }
 
 void Presence::withdraw() {
@@ -95,6 +99,13 @@ void Presence::stay_registered() {
       spdlog::warn("{}. Transactions go on, but no node can join until etcd is back", status.message());
     }
   } while (io::sleep_for(interval).ok());
+}
+
+// Standbys too, so that a failover changes nothing.
+void Presence::follow_backups() {
+  do {
+    last_backup_.refresh().ignore();  // stay_registered() warns if etcd is away.
+  } while (io::sleep_for(max_registration_interval).ok());
 }
 
 // Example: a store is drained, a new machine gets its settings, and then the old machine boots once more. If
@@ -203,6 +214,16 @@ std::string Presence::metrics() const {
                 static_cast<double>(environment_.process().resident_bytes));
   visitor.gauge("etcd_reachable", "1 if the last attempt to register succeeded, and etcd is not full",
                 registered_ && !is_etcd_full_);
+  for (const auto& [file, expiry] : io::certificate_expiries()) {
+    visitor.gauge("certificate_expiry_timestamp_seconds",
+                  "When the first certificate in this file expires, as the node last read it, in Unix time",
+                  static_cast<double>(expiry.time_since_epoch().count()), {{"file", file}});
+  }
+  if (self_.kind == NodeKind::database) {
+    visitor.gauge("last_backup_timestamp_seconds",
+                  "The Unix time as of which the newest backup holds the database, or 0 if none is known",
+                  static_cast<double>(last_backup_.time().time_since_epoch().count()));
+  }
   role_.report(visitor);
   return text.text();
 }

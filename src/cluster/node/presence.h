@@ -11,6 +11,7 @@
 
 #include "cluster/http/http.h"
 #include "cluster/node/role.h"
+#include "cluster/registry/last_backup.h"
 #include "cluster/registry/registry.h"
 #include "io/tasks/sync.h"
 
@@ -27,6 +28,7 @@ class Presence {
  private:
   void offer_status();
   void stay_registered();
+  void follow_backups();
   Status announce();
   void warn_if_removed();
   HttpResponse answer(std::string_view path);
@@ -40,6 +42,7 @@ class Presence {
   const Role& role_;
   const io::Instant started_ = io::now();
   Registry registry_;
+  LastBackup last_backup_;
   bool registered_ = false;
   bool is_refused_by_etcd_ = false;
   bool is_etcd_full_ = false;

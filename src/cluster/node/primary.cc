@@ -186,9 +186,16 @@ void Primary::report(MetricsVisitor& visitor) const {
   visitor.gauge("commit_backlog_seconds", "How far waiting commits are behind their usual rate",
                 backlog_.backlog_s());
   std::optional<int64_t> least_s;
+  uint64_t largest_backlog_bytes = 0;
+  int lost_slots = 0;
   for (const sql::SlotOutlook& slot : engine_->slot_outlooks()) {
     if (slot.seconds_left >= 0) least_s = std::min(least_s.value_or(slot.seconds_left), slot.seconds_left);
+    largest_backlog_bytes = std::max(largest_backlog_bytes, slot.backlog_bytes);
+    lost_slots += slot.is_lost ? 1 : 0;
   }
+  visitor.gauge("slot_backlog_bytes", "The most stored changes that any replication slot has yet to confirm",
+                static_cast<double>(largest_backlog_bytes));
+  visitor.gauge("lost_slots", "Replication slots that are lost and have not been dropped", lost_slots);
   visitor.gauge("slot_seconds_left",
                 "How long the first replication slot would last without its consumer, or -1",
                 static_cast<double>(least_s.value_or(-1)));

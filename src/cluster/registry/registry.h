@@ -5,6 +5,7 @@
 //   leader                  a Claim
 //   membership              the log's MembershipRecord, which only a primary writes
 //   head                    the signed head of users and orders (cluster/witnesses/witness.h)
+//   last_backup             the time of the newest backup (cluster/registry/last_backup.h)
 // All of it comes back by itself if etcd loses it.
 // Whoever controls etcd can hide a record or a claim, or put back an old one, but cannot make one up (R12):
 //   REG1. A node's record counts only if a node of that kind has signed it, or a database node that
