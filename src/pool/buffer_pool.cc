@@ -401,6 +401,8 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("uncached_reads_total", "Slices that went straight to a batch, past the local cache",
         counters.uncached_reads);
   count("storage_reads_total", "Misses read from storage", counters.storage_reads);
+  count("withheld_reads_total", "Reads from storage of pages that no memory node may hold",
+        counters.withheld_reads);
   count("raced_reads_total", "Fetches from a late memory node that were raced against storage",
         counters.raced_reads);
   visitor.counter("other_pool_reads_total",

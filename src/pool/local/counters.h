@@ -12,6 +12,7 @@ struct Counters {
   Counter uncached_reads;
   Counter slice_reads;
   Counter storage_reads;
+  Counter withheld_reads;  // Among the storage reads.
   Counter raced_reads;
   Counter blind_writes;
   Counter repeated_reads;

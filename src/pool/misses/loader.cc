@@ -451,6 +451,7 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   storage_answered_at_ = io::now();
   counters_.storage_read_times.record(io::now() - start);
   counters_.storage_reads.add();
+  if (directory_.withheld().contains(id, max_lsn)) counters_.withheld_reads.add();
   if (!screen_.is_safe(*copy)) return error(Code::corrupt, "it holds what no primary would write");
 
   const Result<Frame*> taken = evictor_.take_frame(io::after(frame_patience));

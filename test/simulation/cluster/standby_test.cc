@@ -92,8 +92,10 @@ class Standbys : public testing::Test {
     return pages;
   }
   void restart_memory_nodes_in_turn() {
+    // The pages of users and orders are never on a memory node, so their misses say nothing about a restart.
     const auto pages_from_storage = [&] {
-      return refilled_from_storage() + static_cast<double>(bank_->leader()->statistics().storage_reads);
+      return refilled_from_storage() + static_cast<double>(bank_->leader()->statistics().storage_reads) -
+             metric(cluster_->primary(), "withheld_reads_total");
     };
     const double before = pages_from_storage();
     for (NodeMachine* node : cluster_->nodes(NodeKind::memory)) {
