@@ -172,6 +172,8 @@ Nothing ran twice, and no reply differed. Single cases, chosen by reading the co
 
 These held: a gateway that was frozen kept others waiting for 2.7 s; data, roles and keys of 0.4.0 worked through a gateway; neither a dump nor the change
 feed showed an outcome; and a gateway that had been away for longer than outcomes are kept got `08007` for its request, while its idle client went on.
+All clients were closed after the disks had been rolled back, although the new log had grown past the old one while the gateway was frozen.
+A restored cluster has another id, so the gateway finds no primary there, and closes each client that speaks after `hold-timeout`.
 
 ## Promised, but not checked from the clients' record under faults
 
