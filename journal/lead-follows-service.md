@@ -73,6 +73,7 @@ Clients' sockets keep the usual 200 ms, since their kernels delay acknowledgemen
 
 During an outage the simulation allowed no client an error from a deposed primary. In one seed of 120 the primary's only memory node fell silent again and again, and it rightly handed over.
 So a second of errors is now excused if the primary has really lost most of its pool, and only if the lead has then moved for that reason.
+The independent check found two gaps in that. It excused errors from before the handover, which W1 forbids, and a handover to a standby whose pool was dead too. Both now fail the seed.
 
 ## What remains
 

@@ -4,7 +4,8 @@
 //   L2. During an Outage reads go on, and each write has an answer or a refusal within 5 s (P3, P4). Unless
 //       the flushers stall, commits go on too. `status` does not say Healthy while they are refused (R14).
 //       A storage node that stays away can be replaced. throttling.h says how the 5 s count for bulk work.
-//       A primary that has really lost its pool may hand over for that reason, once, which excuses a second of errors.
+//       A primary that has really lost its pool may hand over for that reason, once. That excuses a second of
+//       errors, and none from before it was deposed.
 //   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
 //       backup restores to what it must.
 //   L4. Under several faults that last, whatever service the Truth says is owed resumes within 30 s, and then

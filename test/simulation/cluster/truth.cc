@@ -127,12 +127,14 @@ bool Truth::is_takeover_owed() const {
 
 bool Truth::has_lost_its_pool(const NodeMachine& primary) const {
   Cluster::Nodes pool = cluster_.nodes(NodeKind::memory);
-  const size_t others =
-      std::erase_if(pool, [&](NodeMachine* node) { return is_in_a_standbys_pool(*node, primary); });
+  const auto is_anothers = [&](NodeMachine* node) { return is_in_a_standbys_pool(*node, primary); };
+  const bool has_alternative =
+      std::ranges::any_of(pool, [&](NodeMachine* node) { return is_anothers(node) && runs(*node); });
+  std::erase_if(pool, is_anothers);
   const auto is_of_no_use = [&](NodeMachine* node) {
     return !runs(*node) || node->lies() || !are_linked(primary, *node);
   };
-  return others > 0 && 2 * std::ranges::count_if(pool, is_of_no_use) > std::ssize(pool);
+  return has_alternative && 2 * std::ranges::count_if(pool, is_of_no_use) > std::ssize(pool);
 }
 
 Service Truth::least_service() const {

@@ -26,7 +26,7 @@ class Truth {
   // The primary can commit nothing, although it may still serve reads, and a standby could.
   bool is_takeover_owed() const;
 
-  // N14. Most of its own memory nodes are of no use to it, and another zone has some.
+  // N14. Most of its own memory nodes are of no use to it, and another zone has some that run.
   bool has_lost_its_pool(const NodeMachine& primary) const;
 
   // S1. A text stays the same for as long as its defect lasts, and no longer.
