@@ -74,6 +74,7 @@ Clients' sockets keep the usual 200 ms, since their kernels delay acknowledgemen
 During an outage the simulation allowed no client an error from a deposed primary. In one seed of 120 the primary's only memory node fell silent again and again, and it rightly handed over.
 So a second of errors is now excused if the primary has really lost most of its pool, and only if the lead has then moved for that reason.
 The independent check found two gaps in that. It excused errors from before the handover, which W1 forbids, and a handover to a standby whose pool was dead too. Both now fail the seed.
+It also made every run lose the primary's pool. 14 of 80 seeds then had their errors excused, and 6 raised a false alarm: a session that was idle at the handover read its `57P01` after the second was over. That is left as it is.
 
 ## What remains
 

@@ -718,3 +718,4 @@ among the [known issues](../../docs/known-issues.md).
 |  | [An index that a trigger had spoiled under 0.3.0 stayed in use](repair-index-spoiled-by-a-trigger.md) |
 |  | [With a zone lost, one frozen store stopped all commits within a second](store-charged-for-the-whole-log.md) |
 |  | [A standby that was a few seconds behind started cold](standby-cold-for-a-few-seconds.md) |
+|  | [`release-page` kept a damaged short column, and said that no row was lost](repair-kept-a-damaged-short-column.md) |
