@@ -51,7 +51,7 @@ def test_the_full_run_of_the_sanitizers_leaves_out_no_test(tmp_path):
 
 
 @pytest.mark.parametrize("failing, left_out", [
-    ("quick-lint", set()), ("tidy", set()), ("cluster-test", {"differential-test", "gateway-test"}), ("timing-test", set()),
+    ("quick-lint", set()), ("tidy", set()), ("cluster-test", set()), ("timing-test", set()),
     ("build/unit", set()),
     ("build/more-seeds", set()), ("thread-programs", {"build-thread/unit"}), ("programs", EVERYTHING - {"quick-lint", "programs"})])
 def test_a_failure_is_repeated_at_the_end_and_stops_only_what_needs_it(tmp_path, failing, left_out):

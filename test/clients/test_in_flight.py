@@ -2,7 +2,6 @@
 import contextlib
 import re
 import signal
-import time
 
 import psycopg
 import pytest
@@ -98,20 +97,6 @@ def test_libpq_gets_one_refusal_for_each_sync_and_goes_on(start_cluster):
             assert outcomes(["SELECT set_config('lock_timeout', '5s', false)", "SELECT count(*) FROM t"] * 2) == ["53000"] * 4
         insert = "INSERT INTO t VALUES (1) RETURNING id"
         assert outcomes([insert, insert, "SELECT count(*) FROM t", "SHOW lock_timeout"]) == ["1", "23505", "1", "0"]
-
-
-@pytest.mark.slow
-@pytest.mark.timing
-def test_a_read_that_waits_behind_a_refused_one_does_not_wait_as_long_again(start_cluster):
-    """W5."""
-    cluster = with_table(start_cluster())
-    with Raw(cluster.dsn) as client, storage_away(cluster):
-        client.send(query("SELECT count(*) FROM t"))
-        time.sleep(0.6)  # The connection has stopped reading by then.
-        sent_at = time.monotonic()
-        client.send(query("SELECT count(*) FROM t"))
-        assert [client.outcome(), client.outcome()] == [["53000"]] * 2
-        assert time.monotonic() - sent_at < 5
 
 
 def test_psycopg_sees_each_transaction_of_its_pipeline_succeed_or_fail_alone(cluster):

@@ -14,6 +14,7 @@ class Head:
         self.text = (directory / "head").read_bytes()
         self.signer = self.text[_SIGNER:_COUNTER]
         self.counter = struct.unpack_from("<QQ", self.text, _COUNTER)
+        self.digests = self.text[_DIGESTS:_SIGNATURE]
         _, self.timeline, _ = struct.unpack_from("<QQQ", self.text, _POINT)
 
     def at_the_point_of(self, other, cluster):

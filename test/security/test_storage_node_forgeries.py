@@ -149,12 +149,12 @@ def test_users_are_adopted_while_the_log_is_full(start_cluster):
             while True:
                 connection.execute("UPDATE t SET body = %s", [secrets.token_hex(size)])
     cluster.kill("database-0")
+    before = Head(cluster.directory / "database-0")  # Now, since the log may still have room for the signature.
     adopt_the_forged_user(cluster, command)
 
-    before = Head(cluster.directory / "database-0")
     for i in range(3):
         cluster.signal(f"storage-{i}", signal.SIGUSR2)
-    eventually(lambda: Head(cluster.directory / "database-0").counter > before.counter)
+    eventually(lambda: Head(cluster.directory / "database-0").digests != before.digests)
     cluster.kill("database-0")
     start_by_hand(cluster, "database-0", command)
     assert logs_in(cluster, FORGED)

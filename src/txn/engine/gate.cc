@@ -10,9 +10,6 @@ namespace {
 
 constexpr io::Duration patience = log::Tail::patience_with_outage;
 constexpr io::Duration patience_after_refusal = patience - log::Admission::patience;
-// G4. With no patience at all, a client that tries again at once would spin.
-constexpr io::Duration time_to_follow_a_refusal = std::chrono::milliseconds(250);
-constexpr io::Duration patience_behind_a_refusal = std::chrono::milliseconds(100);
 // An interrupted confirmation costs a transaction its savepoints, so a healthy log's hiccup must not cause
 // one.
 constexpr io::Duration between_looks_at_interrupt = std::chrono::milliseconds(500);
@@ -74,10 +71,6 @@ void Gate::disown_unconfirmed() {
 }
 
 io::Deadline Gate::take_deadline(io::Instant asked_at, io::Instant now) {
-  // A commit would be left in doubt, which costs the connection.
-  if (asked_at < gave_up_at_ + time_to_follow_a_refusal && engine_.tail().away_since() <= gave_up_at_ &&
-      !has_unconfirmed_commit())
-    return now + patience_behind_a_refusal;
   const io::Instant waiting_since =
       std::clamp(engine_.tail().away_since(), std::min(asked_at, now), now);  // G4.
   return std::min(waiting_since + patience,
@@ -101,10 +94,7 @@ Status Gate::await(const Receipt& receipt, const Interrupt* interrupt) {
     if (!status.is(Code::timed_out)) [[likely]] {
       return status;
     }
-    if (until == deadline) {
-      gave_up_at_ = io::now();
-      return engine_.tail().explain_silence();
-    }
+    if (until == deadline) return engine_.tail().explain_silence();
     RETURN_IF_ERROR(interrupt->check());
   }
 }

@@ -6,7 +6,7 @@
 //   G3. The version that an excused write has replaced counts as seen by the next read that might meet its
 //       row. Unless the statement answers early, that is any read.
 //   G4. While storage is away, the time that a statement has waited already, as for a lock, counts toward
-//       its patience. A request that follows a refusal at once may have waited behind that, so it gets little.
+//       its patience.
 //   G5. A commit that makes, drops or redefines a tree, or gives it another base or an overlay, can be seen
 //       without reading a page that it wrote. So it counts as seen by every transaction that uses the tree,
 //       whether it came before or after that use.
@@ -166,7 +166,6 @@ class Gate {
   bool answers_early_ = false;
   bool is_observing_ = false;
   std::vector<DeferredRow> deferred_rows_;
-  io::Instant gave_up_at_ = io::Instant::min();
 };
 
 }  // namespace spillway::txn
