@@ -63,3 +63,8 @@ With 2,048 clients on each gateway, pgbench needed about 45 s to prepare its sta
 
 **The primary was then cut off in silence,** at 50,000 a second through the gateways. None of the 4,096 clients got an error or lost its connection, the latest payment was 1.57 s late, and the backlog was gone after 7 s.
 A second audit then found exactly the 943,152,302 payments that had been loaded or acknowledged.
+
+## What followed
+
+The places for transactions now [grow while a worker idles on misses](records.md), outcomes [take fewer bytes](commits-in-doubt.md), and the primary [exchanges fewer with the memory nodes](fewer-bytes.md).
+A short pause no longer costs a memory node its pages. None of that has been measured on separate machines yet. The long waits of single COPYs are unexplained.
