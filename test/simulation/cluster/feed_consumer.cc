@@ -56,9 +56,13 @@ Status SqlClients::copy_wallets(Session& session) {
   replica_.reset();
   Replica replica{.asked_at = model_.now()};
   for (const char* statement : {"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots",
-                                "BEGIN ISOLATION LEVEL REPEATABLE READ",
-                                "CREATE_REPLICATION_SLOT books LOGICAL pgoutput USE_SNAPSHOT"})
+                                "BEGIN ISOLATION LEVEL REPEATABLE READ"})
     RETURN_IF_ERROR(run(session, statement).status());
+  const Status made = run(session, "CREATE_REPLICATION_SLOT books LOGICAL pgoutput USE_SNAPSHOT", false,
+                          session.has_slot_in_doubt ? "42710" : "none")
+                          .status();
+  session.has_slot_in_doubt = made.is(Code::outcome_unknown) || (session.has_slot_in_doubt && !made.ok());
+  RETURN_IF_ERROR(made);
   RETURN_IF_ERROR(
       read(session, nobody, "SELECT id, writer, balance FROM wallets; COMMIT", setup_.wallets, &replica)
           .status());

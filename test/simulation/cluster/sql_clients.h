@@ -41,6 +41,7 @@ class SqlClients {
     bool was_answered = false;  // Since the outage began. An older connection may have been broken before.
     bool is_on_standby = false;
     bool replicates = false;
+    bool has_slot_in_doubt = false;      // A connection that broke may still be making it.
     std::optional<Moment> sent_at = {};  // Of its next request, if that is in flight already.
   };
   using Balances = std::map<uint32_t, int64_t>;
