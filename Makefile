@@ -62,6 +62,7 @@ packages:
 
 all-packages:
 	@tools/install-packages --all
+	@tools/install-minio
 
 build/build.ninja: | packages
 	cmake -S . -B build -G Ninja

@@ -1,5 +1,5 @@
 # Prometheus alerting rules. They expect each cluster's nodes in one job whose name begins with
-# "spillway". docs/guide/operating.md says what to do about each.
+# "spillway". docs/guide/monitoring.md says what to do about each.
 groups:
   - name: spillway
     rules:

@@ -3,15 +3,15 @@
 One file for each key decision: the problem and how we knew of it, the options with their numbers, why one was chosen,
 and the wrong guesses. Each entry says which options were only reasoned about. An entry tells what was so at the time,
 and points to what superseded it; [docs/](../docs) tells what is so now. Many figures were taken on a machine that was
-doing other work, and say so: read those as ratios. [The glossary](../docs/reference/glossary.md) explains the terms, and [Measuring performance](../docs/performance.md)
+doing other work, and say so: read those as ratios. [The glossary](../docs/reference/glossary.md) explains the terms, and [Performance](../docs/performance.md)
 *standard rig*, *scale* and *flat out*.
 
 To begin, read [the main job](main-job-and-target.md), [the page directory](directory-and-fencing.md),
 [what crosses the wire](what-crosses-the-wire.md), [the log protocol](log-protocol.md) and
 [where the time goes](where-the-time-goes.md).
 
-Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bugs/README.md), and
-[one entry](cost-of-the-fixes.md) sums up what those fixes cost.
+Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bugs/README.md). [One page](recurring-causes.md) has the causes that recur among them, and
+[another](cost-of-the-fixes.md) sums up what the fixes cost.
 
 ## The starting points
 
@@ -36,6 +36,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How is a keeper replaced?](replacing-a-keeper.md) | The newcomer learns without a vote, and the old one stays until its pages have moved |
 | [How does a primary know that it may answer a read?](read-lease.md) | By a lease from the keepers |
 | [How does the log lie on disk?](log-on-disk.md) | In sectors that each have a checksum, written and synced by one request |
+| [How is data encrypted at rest?](encryption-at-rest.md) | In place, by AES-XTS, under a key for each directory that the master key wraps |
 | [Why do the log's syncs stall?](stalls-of-the-log.md) | They wait for what else is under way at their disk |
 | [What happens as the log fills?](back-pressure.md) | Commits are paced by the room that is left, and then refused |
 | [How are pages stored?](page-store.md) | As sorted runs of redo and images, for each 32 MiB |
@@ -58,10 +59,12 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does a restore find a time?](time-in-the-log.md) | By ticks that the primary writes into the log, from the median of the clocks |
 | [What do payments feel beside a backup?](backups-beside-payments.md) | Slower syncs, if it shares the log's disk; so it slows down as the log gets busier |
 | [What if a backup server is lost?](losing-a-backup-server.md) | Each shard can be on two, and the next backup is whole again |
-- [Proof before destroying a backup](proof-before-destroying.md)
-- [Records only forbid](records-only-forbid.md)
-- [Late evidence counts too](late-evidence.md)
-- [Do our TLS records follow RFC 8446?](tls-records-review.md)
+| [How do backups go to a bucket?](buckets.md) | Through one store of blobs below the existing rules, in which no key is written twice |
+| [Why was replay of the archive slow?](archive-by-shard.md) | Each store parsed all of it. It is now compressed and sorted by shard |
+| [When may a command overwrite or remove a backup?](proof-before-destroying.md) | Only with proof: an unfinished backup carries a mark that says so |
+| [What may an old record of the keepers prove?](records-only-forbid.md) | It may forbid an election, and never permit one |
+| [And if that record turns up after the election?](late-evidence.md) | The primary stops, and never overwrites the evidence |
+| [Do our TLS records follow RFC 8446?](tls-records-review.md) | A review found three breaches, which are mended, and no way to read or forge data |
 
 ## The pool and the memory nodes
 
@@ -71,13 +74,20 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [What travels to and from a memory node?](what-crosses-the-wire.md) | Redo goes out, and slices of leaves come in |
 | [Who talks to the memory nodes, and when?](links-and-batching.md) | One shared link to each, about once in a round trip |
 | [Why did a fetch take three times its round trip?](links-go-first.md) | It queued behind clients. Links and acknowledgements now go first |
-| [What bounds the pipelined rate on one machine?](time-on-one-machine.md) | Its one disk, and waits for pages one after another |
+| [What bounds the pipelined rate on one machine?](time-on-one-machine.md) | Its one disk, the memory nodes' cores, and waits for pages one after another |
+| [Where does the main job stand, and what would a million a second take?](many-in-flight.md) | pgbench is bound by its own threads, and a client that pipelines by the disk. The regression was the disk |
+| [Why did a pipeline wait for pages twice?](second-round-trips.md) | Splits, ranges over two leaves, and fetches that met in a leaf |
+| [Can a transaction write fewer bytes to the rig's disk?](bytes-on-the-rigs-disk.md) | By a quarter, if its rows compress. The stores' merges were what short runs had hidden |
 | [A directory that grows with the hot data only](bounded-directory.md) | Cold blocks are forgotten, and each leaves a floor that keeps stale versions out |
 | [Which pages does a full memory node get?](admission-to-remote-memory.md) | Those that are missed twice, or all while the hot set moves |
 | [When are a pipeline's pages fetched?](pipeline-prefetch.md) | All at once, before its first statement runs |
 | [How does a gateway find the primary, and what does it know?](gateway.md) | A standby answers its link when it takes over; only offsets and opaque state |
 | [How does a session move to another primary?](trunks.md) | A stream is a socket, places are offsets, and the primary decides from what it has signed |
+| [May a gateway answer a Parse?](known-statements.md) | Yes, under a lease of 200 ms on the schema |
+| [What should a call be?](calls.md) | A short form of the client's own bytes, over links that load both ends evenly |
+| [How do 100,000 connections fit?](dormant-sessions.md) | An idle session becomes a record of 1.3 KiB, and shares its settings and plans |
 | [How does a gateway learn what became of a commit?](commits-in-doubt.md) | From a row that the commit wrote in its own group, with the replies |
+| [How does a cluster get to the next release?](upgrade.md) | All nodes exec together, while gateways hold the clients |
 | [How do many transactions in flight share one wait?](no-wait-at-a-sync.md) | Each request leaves its answer with a receipt, and the connection runs on |
 | [Do whole transactions need sessions of their own?](records.md) | No. They are decoded, fetched and answered together, and run on the session of their connection |
 | [How does a pipeline run?](pipelines-in-one-step.md) | All its keys are fetched first, and then each statement runs in one step, in warm memory |
@@ -91,6 +101,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How large is the frame of a slice?](small-frames.md) | As large as the slice, in slabs that the clock sweeps |
 | [How do readers share a root page?](page-latch.md) | Without writing to its latch |
 | [Who serves the misses of a lost node?](asking-the-other-pool.md) | The standby's pool, before storage |
+| [What does a full memory node do?](compressing-cool-leaves.md) | It compresses leaves in blocks of 1 KiB, the unused ones first |
 | [Must a memory node restart empty?](kept-pages.md) | No: its pages can lie in shared memory |
 | [Huge pages or small ones?](first-touch.md) | Small ones, for memory that grows under load |
 
@@ -103,7 +114,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How full does a load leave its leaves?](loading.md) | Unevenly, so that they do not all split at once. The rig's one disk bounds the load |
 | [How is a whole ledger audited while it trades?](audit-in-one-snapshot.md) | A scan that proves long shares the rest with all workers |
 | [Where are old versions of rows?](versions-from-the-log.md) | Nowhere: they are worked out from the log |
-- [Reading the past without cliffs, and spilling groups](reading-the-past.md)
+| [Why were some reads of old snapshots so slow?](reading-the-past.md) | They undid the same history again and again. A reader now remembers what it has rewound |
 | [Where are uncommitted writes?](commit-and-recovery.md) | In private, so recovery has nothing to undo |
 | [What does finishing a large commit hold up?](folding-without-locks.md) | Nothing: a writer moves its own row into place |
 | [How are millions of row locks kept?](locks-in-the-write-set.md) | In the spilled write set, so no table is ever locked instead |
@@ -119,6 +130,8 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How does a payment get into the log?](short-commits.md) | Straight from its hints; waiting for a whole turn made hot rows queue |
 | [Can a worker commit many transactions at once?](commits-in-batches.md) | Yes, in short batches that never wait, with the hottest leaf latched last |
 | [What is left to remove below a pipeline?](costs-below-a-pipeline.md) | A second descent for each later transaction. The feed's capture and the statistics are under 4% |
+| [Why did a crowd of batches collapse?](real-ledgers.md) | Each that waited kept its rows; the surplus now waits before its first lock |
+| [How does the busiest merchant take more than a payment for each round trip?](shared-additions.md) | Additions share its lock and are applied in the commit, if the session asks |
 | [Who gets a hot row's lock?](hot-rows.md) | A running transaction may overtake, and nobody fetches under the lock |
 | [And if statements come one at a time?](hot-rows-over-round-trips.md) | An UPDATE is answered early if the durable row agrees |
 | [Why did sysbench-tpcc queue behind its warehouses?](early-answers.md) | Replies waited for the leaf; now only for the columns that they use |
@@ -154,7 +167,11 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [How are JSON, enums and domains held?](types-for-schemas.md) | As text; as a rank with its label; as checks on a column |
 | [How does a statement find its partition?](partitions.md) | It is planned once for the table, under one lock, and routed when it runs |
 | [Where does the change feed come from?](change-feed.md) | Each commit stores its changes in a tree, as in an outbox |
-| [What do connectors need beside the stream?](what-connectors-need.md) | Messages are stored among a transaction's changes. Transactions' ids are still missing |
+| [What stopped job queues and event stores?](sql-of-applications.md) | Ten small pieces of SQL, of which only their own tests showed four |
+| [What do connectors need beside the stream?](what-connectors-need.md) | Messages are stored among a transaction's changes. A message that is not transactional is refused |
+| [How does a transaction get an id?](transaction-ids.md) | Only by asking. Its commit then stores the id, so an absent one was rolled back |
+| [How is a GIN index built from ordinary trees?](inverted-indexes.md) | A row gets an entry for the hash of each of its terms, and is tested again when it is found |
+| [How does a live database move in?](subscriptions.md) | By a subscription that writes through an ordinary session, many transactions to a commit |
 | [Which position does SQL show?](one-scale-of-positions.md) | That of the change feed, as the statement's snapshot has it |
 | [What may an upgrade take for granted?](trusting-no-earlier-version.md) | Nothing: it reads every table once, and gives up the slots of 0.3.0 |
 | [How do functions and triggers run?](functions-and-triggers.md) | On the one executor, with variables as parameters and plans that all sessions share |
@@ -172,61 +189,66 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 | [Where do grants live, and what does checking them cost?](privileges.md) | In sealed rows; a shared plan remembers who has passed |
 | [Where do temporary tables live?](temporary-tables.md) | Their definitions in the session, and their rows in ordinary trees |
 | [Where do operators' orders live?](orders.md) | In a row of the database, never in etcd |
-- [The archive and the log's limit are settings of the cluster](cluster-settings.md)
+| [Who decides the archive and the log's limit?](cluster-settings.md) | The cluster, since keepers that went by their own flags left gaps |
 | [How does anyone see who blocks, at little cost to payments?](seeing-sessions.md) | Sessions publish their state, and one task samples them all |
 | [How soon does a vanished client lose its locks?](silent-lock-holders.md) | Within 3 s, since whoever is in somebody's way is probed |
 | [Why did proxies make a failover longer?](proxies-and-failover.md) | They paused between their own retries |
 | [How does `verify` walk trees that change?](verifying-online.md) | Without a lock |
 | [How does `verify` finish at 1.5 TB?](checking-leaves-on-the-stores.md) | The stores check the leaves, and send 8 bytes about each |
-- [Who is acting when stored code runs](owner-scope.md)
-- [PostgreSQL's isolation specs, run to their ends](isolation-specs.md)
-- [Dividing the match of a regular expression](dividing-a-match.md)
-- [A verdict on each listed difference from PostgreSQL](differences-that-stay.md)
-- [Judges that had been loosened](strict-judges.md)
-- [Who knows how old the last backup is?](metrics-of-safekeeping.md)
+| [Who is acting when stored code runs?](owner-scope.md) | The object's owner, in one scope that keeps rights from leaking either way |
+| [Do PostgreSQL's isolation specs pass to their ends?](isolation-specs.md) | A comparison of whole schedules, with a search for a serial order where they differ |
+| [What does each group of a regular expression get?](dividing-a-match.md) | What PostgreSQL gives it, worked out by an automaton of our own beside RE2 |
+| [Which differences from PostgreSQL may stay?](differences-that-stay.md) | Those that its manual leaves open, and refusals that are clear or can be retried |
+| [Had any judge been loosened?](strict-judges.md) | Each changed test was read again, and none of those that were tightened failed |
+| [Who knows how old the last backup is?](metrics-of-safekeeping.md) | The command notes it in etcd, and the database nodes remember it |
 
 ## Checking, and what it found
 
-- [Checking the log](checking-the-log.md) with a model, a simulation and planted bugs
-- [Simulating the whole cluster](simulating-the-cluster.md), and judging it by a bank
-- [Checking the running cluster from outside](checking-from-outside.md), and
-  [the bugs that this found](bugs-found-by-faults.md)
-- [Bugs found by reading](bugs-found-in-review.md)
-- [What an operator and an attacker found](operations.md)
-- [Schema changes beside the traffic](online-schema-changes.md)
-- [A fresh start](fresh-start.md)
-- [What comparing with PostgreSQL found](differential-test.md)
-- [What `make test` costs](build-time.md)
-- [Running the tests side by side](quick-tests.md)
-- [What became of each bug of 0.3.0](bug-outcomes.md)
-- [Where the manual of 0.3.0 contradicted itself](contradictions-of-the-manual.md)
-- [Two suspected losses that did not repeat](suspected-losses.md)
-- [Reruns of unexplained runs](reruns-of-unexplained-runs.md)
+| Question | Answer |
+|---|---|
+| [How is the log's protocol checked?](checking-the-log.md) | Exhaustively in a model, and by sampling in a simulation that planted bugs keep honest |
+| [How is the whole cluster simulated?](simulating-the-cluster.md) | All nodes and commands run unchanged in a seeded world, and a bank judges them |
+| [How is a real cluster checked?](checking-from-outside.md) | By recording what its clients send and get while it is broken under load |
+| [What did those faults find?](bugs-found-by-faults.md) | The bugs that only a whole, real cluster showed |
+| [What did reading the code find?](bugs-found-in-review.md) | Five bugs that could lose data, give a wrong answer or crash the primary |
+| [What did an operator and an attacker find?](operations.md) | What tests of single features had missed, by following the guide and reading the code |
+| [How does a schema change run beside the traffic?](online-schema-changes.md) | It scans the table, follows the log in rounds, and locks only at the end |
+| [Do the documented commands work on a bare system?](fresh-start.md) | The README's did. The others showed four bugs |
+| [What did comparing with PostgreSQL find?](differential-test.md) | Three wrong answers, by generated statements |
+| [What did `make test` spend its time on?](build-time.md) | Parsing the same headers, so each folder is now compiled as one unit |
+| [How was `make test` shortened?](quick-tests.md) | Its stages run side by side from one queue, with cached results |
+| [What became of each bug of 0.3.0?](bug-outcomes.md) | A table of every find, with its fix or its known issue |
+| [Where did the manual of 0.3.0 contradict itself?](contradictions-of-the-manual.md) | In 20 places. Where a promise was breached, the promise stayed |
+| [Were two old observations lost data?](suspected-losses.md) | Neither could be reproduced, which proves nothing |
+| [Did two unexplained failures repeat?](reruns-of-unexplained-runs.md) | Neither rerun lost data or gave a wrong answer |
 
 ## Measuring, and what it found
 
-- [A rig that shows what happens at full size](workbench.md), a light client, and the scoreboard
-- [Where a payment's time goes, and what stands in the way](where-the-time-goes.md)
-- [Refill, repair, backup and restore with 102 GiB on 61 machines](a-sixteenth-of-full-size.md)
-- [Where the time goes with 204 GiB on 69 machines](an-eighth-of-full-size.md)
-- [What the sizing guide rests on](sizing-measurements.md)
-- [The main job's results, run by run](results-over-time.md)
-- [The threads behind the log](log-threads.md)
-- [What the nodes behind the primary carry, and what a storage node costs](floors-behind-the-primary.md)
-- [A standby that replays without a barrier, and a takeover that finds it behind](replay-without-a-barrier.md)
-- [Winning back what the log's own thread cost](winning-back-the-log-thread.md)
-- [Workloads other than the yardstick](other-workloads.md)
-- [The engine without SQL](engine-benchmark.md)
-- [What monitoring and TLS cost](cost-of-monitoring-and-tls.md)
-- [Payments beside reports, bulk changes and backups](working-day.md)
-- [Where payments wait beside other work, and between zones](where-payments-wait.md)
-- [Runs on separate machines](separate-machines.md)
-- [Runs with more memory nodes, clients or data](scale-out.md)
-- [Waits when nodes fail, run by run](fault-results.md)
-- [The verdict on each promise, check by check](verdicts.md)
-- [Further figures of 0.3.0](figures-of-0.3.0.md)
-- [The figures of 0.5.0](figures-of-0.5.0.md)
-- [What the fixes of 0.4.0 cost the main job](cost-of-the-fixes-of-0.4.0.md)
+| Question | Answer |
+|---|---|
+| [How can one machine show what happens at full size?](workbench.md) | By a rig that scales the rates too and has zones, a light client, and a scoreboard |
+| [Where does a payment's time go?](where-the-time-goes.md) | A summary of the work on speed: what was removed, tried in vain, and left |
+| [How long do a refill, a repair and a restore take?](a-sixteenth-of-full-size.md) | With 102 GiB on 61 machines, each projects to about half an hour or less at 1.5 TB |
+| [What bounds 204 GiB on 69 machines?](an-eighth-of-full-size.md) | The primary's network link, in every phase |
+| [What does the sizing guide rest on?](sizing-measurements.md) | The run with 102 GiB, projected to 16 times its size |
+| [What were the main job's earlier results?](results-over-time.md) | Every run, the worse ones included |
+| [What breaks behind a primary that writes 200 MB of log a second?](log-threads.md) | A pump that writes redo without SQL shows it, thread by thread |
+| [How much log can the stores, the forwarder and a standby carry?](floors-behind-the-primary.md) | Measured on 32 cores, against three aims |
+| [What is left to gain in memory nodes and page stores?](costs-behind-the-primary.md) | Little, without a new design |
+| [Why did a standby replay too slowly?](replay-without-a-barrier.md) | Parsing and applying took turns, and now overlap |
+| [How was the cost of the log's own thread won back?](winning-back-the-log-thread.md) | By optimising the whole program when it is linked |
+| [What did workloads other than the main job show?](other-workloads.md) | Cliffs: misses that did not overlap, whole pages for slices, and long walks through history |
+| [How fast is the engine without SQL?](engine-benchmark.md) | Measurements of the library alone |
+| [What do monitoring and TLS cost?](cost-of-monitoring-and-tls.md) | Under 2%, and 10 to 25% |
+| [Do payments keep their delay beside reports, bulk changes and backups?](working-day.md) | Beside eight jobs of twelve, but not beside all at once |
+| [Where do payments wait beside other work?](where-payments-wait.md) | Mostly for a core, and for the rig's one disk |
+| [What changes on separate machines?](separate-machines.md) | The runs, with their rates, delays and times of repair |
+| [What do more memory nodes, clients or data change?](scale-out.md) | The runs on one machine |
+| [How long do clients wait when nodes fail?](fault-results.md) | Every run of the chaos suite |
+| [Did each promise hold?](verdicts.md) | The verdict of every independent check |
+| [What else was measured for 0.3.0?](figures-of-0.3.0.md) | Other workloads, audits, the loss of a zone, and projections |
+| [What was measured for 0.5.0?](figures-of-0.5.0.md) | Every run, beside 0.4.0 |
+| [What did the fixes of 0.4.0 cost the main job?](cost-of-the-fixes-of-0.4.0.md) | Twelve runs of the two builds in turn |
 
 ## The five trade-offs
 

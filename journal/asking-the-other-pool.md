@@ -40,3 +40,16 @@ On [the rig of the handovers](lead-follows-service.md#numbers), one run each, wi
 
 In the table of limits, with two pools of sixteen on 12 cores, three killed nodes left 0.15% of the misses to storage, and nobody waited 0.2 s. The row of the stuttering node missed its limit: p99 was 20 ms against 17, and had been normal until the node was left out.
 Pings may have shown too little of its stalls, so that it came back. They are now five times as frequent, and with the bar at 15% the row held in one run: p99 was 15 ms, against 23 before the fault. That machine was noisy, so it proves little.
+
+## What still goes to storage
+
+The simulated test of a frozen node demanded that the other pool serve twice as many pages as storage. It failed with 373 against 189 when unrelated commits shifted the schedule, and passed with 259 against 110 a few commits later.
+So each read was traced in the failing run:
+
+| Reads from storage | Why |
+|---|---|
+| 158 | The audits' scans, which never ask the other pool |
+| 31 | Misses that had asked it. In 37 of 410 answers its copy was not taken: 32 needed storage's word, mostly pages 0 to 2, as they would from the own pool; four were no longer wanted; one could not be rolled forward |
+
+No miss went there without asking, so the test had measured how many audits fell into its 400 ms. `storage_scan_reads_total` now counts the scans, and `remote_copies_unproven_total` includes the other pool's copies.
+The test leaves out the scans. It applies the factor of two to a dead node too, and a factor of ten to the misses that did not need storage's word.

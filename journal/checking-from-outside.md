@@ -175,6 +175,28 @@ feed showed an outcome; and a gateway that had been away for longer than outcome
 All clients were closed after the disks had been rolled back, although the new log had grown past the old one while the gateway was frozen.
 A restored cluster has another id, so the gateway finds no primary there, and closes each client that speaks after `hold-timeout`.
 
+## Shared additions, ids and dormant sessions, checked by somebody who had not written them
+
+Thirty-six clients posted payments without unique keys, directly and through two gateways: as pipelines, simple queries and function calls, and statement by statement with savepoints.
+Most asked for shared additions, some used TLS, and some idled until they were dormant. Others meanwhile swept the merchants' balances, changed their table and built indexes on it, read the change feed
+and a standby, prepared known statements, logged in, and cancelled or ended payers. The memory nodes were full, and compressed their leaves. Primaries and gateways were killed and frozen,
+memory and storage nodes were killed, and there were switchovers and restarts in place by `spillway upgrade`.
+
+The judge required each acknowledged payment once, and no refused one. Each returned balance had to be the true one, each snapshot had to sum to zero, and the feed had to count each merchant's payments without a gap.
+`txid_status` had to agree with the rows and never change, and `txid_current_snapshot` with the rows that its transaction saw. None of that was ever broken.
+
+Comparisons of single cases found what the load did not, since it only does what payments do:
+
+| Compared | Cases | Found |
+|---|---|---|
+| A transaction's statements after its addition, with sharing on and off | 118 | [Two did not see it](bugs/shared-additions-unseen.md) |
+| Another session's DDL, writes and locks beside a waiting addition, likewise | 55 | An INSERT of the same key does not wait, and has the same answer |
+| A direct session, a dormant one and a resumed one, while rights and definitions change | 50 | [A renamed label](bugs/gateway-statement-lost-its-labels.md). A session whose temporary table is gone is still not resumed, which is a known issue |
+| A Parse that the primary answers, and one that the gateway does | 20 | The same |
+| The bytes of the replies to random pipelines, directly and through a gateway | 1,154 | One `34000` had another wording |
+| Loops of PL/pgSQL that change what they go through, with 0.4.0, which does not fetch ahead for them | 165 | Nothing |
+| A commit's answer and its id's fate, before and after a failover | 19 | Nothing |
+
 ## Promised, but not checked from the clients' record under faults
 
 | Id | Promise | Stated in | What there is instead |

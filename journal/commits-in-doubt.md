@@ -52,6 +52,8 @@ The bytes of the two offsets are now interleaved, so that those which change lie
 And a statement's usual replies take one byte instead of three.
 
 The aim was 280 bytes. With many in flight it is missed, since the yardstick's reads lie between the payments, and their rows are logged once when they enter the row and once when they leave it.
+Later, rows and their descriptions were packed, and a summary was begun anew only once three quarters of it were needless. Together that gave 304 and 297 bytes in two runs, against 225 directly, and 257 with one in flight, at scale 16384.
+That still misses the aim. Each byte of a summary is logged at least twice, since redo has a row's old bytes too. A record without those, for trees that no snapshot reads, would halve the rest.
 
 For the CPU time, two clusters ran side by side, one of them built so that a short commit records nothing. Each had two workers on cores of their own, and 512 connections through a gateway.
 Over 50 turns of 0.35 s each, in random order, a commit with its share of the reads took 38.1 us against 36.5 us. The difference was 1.5 us, with a standard error of 0.7. The aim was 1 us.

@@ -60,3 +60,25 @@ A checksum of 190 bytes takes 15 ns with the plain instruction and 34 with ISA-L
 ## Wrong guesses
 - We expected the checks that are done twice to matter. The checksums of groups and their parsing are under a tenth of the keeper's thread, and stay.
 - Sending an excerpt as an attachment would save a copy. But a channel does not check attachments, and an excerpt has no checksum of its own.
+
+## Later: why stores that were behind stayed behind
+
+**Old log came no faster than 490 MB/s, even with all cores free.** So stores could hardly gain on a log of 400, and not at all once the threads were busy.
+Earlier trials on 12 cores could not show that, since the pump filled them. `--catch-up` stops the pump before it wakes the stores:
+
+    bench/pump/run 450000 450000 450000 --catch-up --stores 32 --zones 3 --pause 12 --seconds 7 --memory-nodes 1 --up remote_memory=64MiB --pages 32768 --standbys 0 --log-limit 2GiB
+
+A read has to begin at a group, and only the read before it said where that is. So each megabyte went through three threads and the file in turn, and none of them was 40% busy.
+But the outlines of the stretches that were read for other stores say where groups begin, long after the stretches have gone.
+
+| On 12 cores of an EPYC, with files in RAM; the last store is 850 MB behind | MB/s | The busiest thread |
+|---|---|---|
+| One read at a time | 489, 491, 493 | 35% |
+| Each read right after the one before, up to 8 MiB ahead, as [tried before](costs-behind-the-primary.md#stores-that-have-fallen-behind) | 538, 493, 501; on a second cluster 556, 564 | 39% |
+| **Up to four reads at once, at the outlines' starts** | 697, 652, 631 | 49% |
+
+These rates count up to a quarter of a second in which the stores' metrics are late. We did not find out what bounds the last row. It may be the 12 cores, which 35 storage nodes share.
+With pauses under a log of 163 MB/s, the last store ended 47, 42 and 57 MB behind before, and 12, 37 and 26 after. A batch of log took 2.0, 1.6 and 2.0 ms before, and 2.7, 2.3 and 1.6 after.
+
+**The floor of 400 MB/s is still not shown,** nor are the other two. On these 12 cores the writer with the forwarder carried 302 MB/s with nothing dropped, and none of the log's threads was over a third busy.
+A standby replayed 428, 503 and 467 MB/s. In both, the memory nodes were the busiest, at 80 to 85%, and the cores were nearly all in use.

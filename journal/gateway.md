@@ -65,10 +65,54 @@ At half of the peak the gateway adds 0.75 ms to the median, against a goal of 0.
 and that two workers send a whole commit group's replies one after another, but neither was isolated. Try it with cores of the gateway's own first.
 
 Each Parse is a round trip to the primary, in which pgbench holds up a whole thread. Between machines, 2,048 clients spent 45 s on that. For the gateway to answer a known Parse, the primary must be able to take that answer back,
-as when the table is gone, and the reply offsets must allow for it. That belongs with sending whole transactions as records, which is not built.
+as when the table is gone, and the reply offsets must allow for it. [That has since been built](known-statements.md), as have [calls](calls.md).
 
 ### Resuming thousands of sessions
 
 At first every session was resumed at once. With 8,000 clients at 8,000 transactions a second, a payment was then 1.25 s late at a switchover and 1.56 s at a kill, where with 512 clients it was 0.12 and 0.52 s.
 Each resumption makes a task and a session on the primary, and a client that spoke queued behind all the idle ones. So a link now resumes 100 idle sessions every 100 ms, and any other at once.
 **Its gain is not established.** The one comparison ran on an overloaded machine, where the latest payment took 2.4 s without it and 3.7 s with it, and the p99 2.3 s and 2.1 s. It can help only while most clients are idle.
+
+### A switchover with 8,000 busy clients
+
+The times are from the nodes' logs on a busy machine, at 20,000 transactions a second.
+
+| Step | ms |
+|---|---|
+| The primary lets open transactions end | About 100 |
+| It ends its term, and the successor hears of that | 190 to 260 |
+| The successor takes over | 45 |
+| The sessions are resumed, and the backlog is served | 600 to 900 |
+
+The second step should take no time. The task that hands over waited three times behind thousands of sessions that were freeing their stacks. The last is spread over page faults, plans and the first statements, and was left alone.
+
+| Change | The second step, ms |
+|---|---|
+| Each session yields as long work before it is freed | 150 to 290, so it was dropped |
+| The tasks that resign and hand over are hurried | 140 to 270, since the channel's writer still queued |
+| **That, and the channel is opened on the reserved worker** | 7 to 15 |
+
+On 12 cores of their own, at 30,000 a second, the latest payment of eight switchovers took 0.74 to 0.91 s before, and 0.61 to 0.81 s after.
+
+### Four stock pools
+
+HikariCP 2.7.9, psycopg_pool 3.1.5, asyncpg 0.27 and node-postgres 8.23 each had 16 connections through one gateway, with their default settings and no retries. Each transaction locked a row, updated it and added a posting without a key, in separate round trips.
+Together they did about 2,800 a second on a busy machine. In the end each pool had exactly as many postings as it had seen commits.
+
+| The primary | Times | Errors | The longest transaction |
+|---|---|---|---|
+| Goes on | 1 | None | 0.13 s |
+| Hands over | 10 | None | 0.06 to 0.15 s |
+| Is killed | 2 | 42 of `40001`, for the transactions that were open | 0.52 s |
+
+### The primary's zone is lost, with some clients in it
+
+Three zones were 1 ms apart, on 12 cores, at scale 4096 with four workers. `load_generator` offered 85,000 a second, 75% of its flat-out rate, on 1,024 connections through the gateway of another zone.
+In the primary's zone a gateway served 32 clients of pgbench, which held merchants' rows in interactive transactions. All of that zone was hit at once, with its gateway and clients.
+
+| The zone | The latest payment, two runs | Errors, and clients lost outside the zone |
+|---|---|---|
+| Is killed | 0.56 s; 0.75 s | None |
+| Is frozen | 1.08 s; 1.10 s | None |
+
+The payments in the ledger were exactly those that had been acknowledged. A frozen process's kernel still acknowledges packets, so this is not quite a cut.

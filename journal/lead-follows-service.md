@@ -64,6 +64,22 @@ The standby asks the primary for the verifier, since it has no catalog unless it
 At first the primary spoke of its silence only once the standby had reported callers. But clients that are cut off time out together, so their first round proved nothing, and the longest delay was 8.1 s.
 Now it also does so in the first 5 s after its sessions have fallen silent. That made it 6.1 s.
 
+## When only most clients are cut off
+
+One client that still reached the primary kept the lead there, even if it was a monitor. The hard part is to weigh those that call the standby, since one misconfigured client can call as often as a thousand.
+
+| Option | Verdict |
+|---|---|
+| Count the standby's callers, or their addresses | One client in a loop looks like a crowd, and a machine with 500 sessions like one client. Not built |
+| The primary's rate has fallen, and the standby has proofs | A load also falls by itself, and clients that list the standby first prove themselves there all day. Not built |
+| **Weigh each machine by the sessions that it had at work on the primary before it fell silent** | Chosen. A machine that never reached the primary weighs nothing, so the lead cannot bounce between two halves |
+
+The primary names its silent machines only while the standby has callers, and the standby asks only those machines for passwords. A gateway's clients count for the gateway's machine.
+The lead moves if the machines that have proved themselves had over twice the sessions that are left. It is twice, since those that are left may not reach the standby.
+At first a machine's weight was its last count. But sessions that wait for a lock go on for seconds after a cut, and they alone would have been counted. So it is the highest count of about ten seconds.
+
+With eight sessions cut off and one left, the tests of direct clients and of a gateway each take 6 to 8 s, with the start of their cluster.
+
 ## Early resends
 
 `TCP_RTO_MIN_US` is set on both ends of every channel, to 5 ms, which the kernel rounds up to two ticks. It also shortens the delay of acknowledgements, without which the resends would be needless ones.
@@ -78,6 +94,6 @@ It also made every run lose the primary's pool. 14 of 80 seeds then had their er
 
 ## What remains
 
-- A primary that some clients reach and others do not stays. So does one whose monitoring queries come from its own machine every second or two.
+- A primary stays if it has lost under two thirds of its sessions, or if those share an address with some that it still hears. A statement that runs on after the cut keeps its machine heard until it ends.
 - With one pool for both nodes, the standby has no figures of its own for it.
 - Only packets that the database node sends are counted as lost, so loss in the other direction alone goes unnoticed.

@@ -106,7 +106,7 @@ The same on one machine (27 cores, scale 1024, before nodes had cores of their o
 ### The present rule
 
 In all four cases the best wait is about one round trip with 16 nodes, and up to two with many. So it is the round trip
-times 1 + nodes / 128, up to 8 ms (`7a943bb`, `src/memory/pace.h`). [journal/scale-out.md](scale-out.md) has the
+times 1 + nodes / 128, up to 8 ms (`7a943bb`, `src/memory/pace.h`), or [less for fewer than 16 nodes](separate-machines.md#what-was-changed). [journal/scale-out.md](scale-out.md) has the
 results. On one machine, part of the gain is from giving each node a core to itself, which came at the same time.
 
 Uniform traffic over many nodes makes small batches whatever we do; the rule only finds the wait that does the least

@@ -45,6 +45,21 @@ They ran once, on 12 cores of a busy machine instead of the standard rig: five w
 No answer was wrong, but three limits were missed. In `login-storm` all were in after 12 s, not 10, and one second had no login. In `overload` the rate was normal
 5 s afterwards, but p99 was 19 ms, not 10. The cause was not looked for.
 
+## Why 80% is out of reach for now
+
+A later build was measured again, on 12 cores with three workers, TLS and scale 4096. Under twice the flat-out rate of 512 clients, two runs served 60,000 and 71,000 a second. That rate itself moved between 84,000 and 114,000.
+Over 3,400 of the 5,000 clients stayed connected. So the timeouts and logins are no longer the cause: 5,000 patient clients did only 63,000. A transaction simply costs more when its connection is one of thousands.
+
+| Patient clients, flat out, two runs | Thousands a second | The primary's us in its own code | Its us in the kernel | The load generator's us |
+|---|---|---|---|---|
+| 512 | 85; 84 | 27.6; 27.9 | 13.9; 14.9 | 15.4; 15.6 |
+| 5,000 | 59; 46 | 36.9; 42.1 | 22.8; 22.5 | 22.1; 20.5 |
+
+No function's share grew by more than about two points, and the generator's cost rose as much. We take that for cache misses: the primary's connections hold 165 MiB then, against 28.
+The look at whether a queued client has hung up takes about 3%. In the second run, half of the best rate was 85% of what 5,000 clients can get, so the backlog took over 5 s to clear.
+
+A connection that kept its turn for several transactions would stay warm. But the others would wait several times as long, and impatient ones would all time out. That was not built.
+
 ## What failed
 
 - **Counting only the logins that are ready to run.** It needs no places, so silent callers hold nothing. But the first step of a login is cheap, and a client machine that is itself

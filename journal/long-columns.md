@@ -48,3 +48,26 @@ An index build skips patches that lie within columns which it does not need, by 
 A tree now says whether it has such rows.
 
 A column that the planner wrongly took for unused would now read as empty, but only in a long row. So the differential tests were run once on a build that made a part of every text, however short. All 462 passed.
+
+## Later: long values that come and go
+
+A ledger had fetched six times what it logged. We counted the bytes of two loads whose values do not compress, on 40,000 rows each, with a cache of 32 MiB. One is `rescan`.
+The other deletes a row of 1 to 7 KB and inserts another. Each figure is from one run of 96,000 transactions.
+
+| Bytes for a transaction | Delete and insert | `rescan` |
+|---|---|---|
+| The new value, on average | 4,100 | 11,200 |
+| Logged, and as much sent to memory nodes | 9,700 | 23,500 |
+| Fetched, before | 16,900 | 29,600 |
+| **Fetched, after** | 10,800 | 19,100 |
+
+**Most of the waste was free space.** Leaves of long values are half empty, and one value's chunks often have a leaf to themselves. No slice of such a leaf is smaller, so it came as a whole page of 16 KiB. It now comes as its image.
+The memory nodes took 39 and 55 us instead of 42 and 77, but on busy cores. A split or a merge still fetches whole pages.
+
+The log is as it was, and so is what the stores are given: the old value and the new. We looked at three ways to leave the old one out, and built none.
+
+| Option | Trouble |
+|---|---|
+| New chunks get new keys, and the old ones are erased unseen once no snapshot needs them | Every reader of history would meet an edit that cannot be undone, and something would have to collect the chunks |
+| The stores, or the forwarder, turn a replacement into "ensure present" | The old bytes are how a store finds that the primary computed from a damaged value |
+| They keep only a checksum of the old bytes | That is sound, and would nearly halve the stores' writes and the redo to memory nodes. It needs a new form of edit, in the code that all tiers apply |

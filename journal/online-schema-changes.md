@@ -139,3 +139,22 @@ go on. That wait is at most 2 s at first, and twice as long after each attempt, 
 Such a session is let in at once if a payment waits for a row that it holds, or if the change itself comes to wait for it. All are let
 in once the transactions that the change waits for have been idle for 2 s. Meanwhile `pg_blocking_pids` names the change.
 If long transactions keep coming from ever new sessions, the closures double after every four attempts, and payments feel that.
+
+## Why an index on a large table paused its writers
+
+An index on the payments' random ids was built at scale 1024, beside 120,000 transactions a second, which was 60% of what 12 cores did flat out. The scan and the load of 10 million entries slowed nobody.
+Then each round took as long as the one before. It had fewer entries than the index has leaves, so nearly each was a miss, and its two writers, one for each partition, spent their time waiting for pages and for the log.
+They wrote about as many entries a second as the payments added. The throttle did the rest.
+
+Now several tasks share a partition, once a slow round has failed to shrink to a third. Each takes the next 512 sorted keys in turn. More partitions would have done the same, but each has a sorter and its memory,
+and their bounds come from old samples, which fit new rows badly. Rounds that shrink quickly keep one writer, since keys in order fill their leaves better.
+
+| One run each | Two writers | Up to 16 |
+|---|---|---|
+| The rounds after the load, s | 33 | 9 |
+| The whole statement, s | 69 | 45 |
+| Seconds in which payments fell behind during those rounds | 13 | 0 |
+| The longest wait of a payment then, from when it was due, ms | 2,982 | 147 |
+
+The p99 was 9 to 11 ms before the build, and mostly 12 to 20 during it, on a machine whose other cores were overloaded. During the scan, the second run fell behind for 3 s, by up to 0.4 s, and an earlier one at scale 512 once by 0.7 s. We did not find why.
+Writers that outrun 16 tasks are still paused, or the build would never end.

@@ -117,3 +117,7 @@ an inner one. No test had to change, and all 18 programs list as many tests as b
 
 The clusters still have cores of their own, because a compiler beside a live node is what makes a test fail by chance. A build or clang-tidy weighs half of the
 other cores, and a C++ test weighs one. A test is not pinned to one core, since its threads must be able to race. When the clusters are done, the queue gets all cores.
+
+## The contexts of zstd
+
+Each chunk of the archive made a context of its own, which took an eighth of a sample of `backup_test`. With one for each thread, three of its slowest tests took 22.0 s of CPU instead of 27.2, in one run of the optimised build.

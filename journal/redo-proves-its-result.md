@@ -35,7 +35,7 @@ So a row in a range that is reported as doubtful may lack a part of a change.
 At first a release took any cached copy for sound. So it stored the flipped bit, and said that no row was lost. Now the stores mark a page on which a result stayed unproven, or on which a patch that rewrote the row has repeated its damaged bytes,
 and a repair names the rows of every such leaf of its table. It finds them by the outlines that `verify` uses, since a store may not have applied the record yet.
 That a patch repeats a damaged byte was at first told only by three unchanged neighbours. The independent check found that this missed a flag between a balance and a time, and a short last column.
-So the byte also counts if it has kept its distance from either end of the patch. Redo cannot show whether a changed byte was computed from the damaged one, and that stays a known issue.
+So the byte also counts if it has kept its distance from either end of the patch. Redo cannot show whether a changed byte was computed from the damaged one, so in the end [the mark was dropped, and every quarantined leaf is in doubt](bugs/repair-kept-a-computed-value.md).
 We also thought of comparing the cache's copy with the stored one, which would name the very row. That misses a memory node's copy, which has the same mix as the stores. It also
 needs both at one version, and a busy leaf never stands still.
 

@@ -1,7 +1,120 @@
 # On separate machines
 
-This page has three sets of runs. The first compares rates and latencies on a ledger of 3 GiB. The second,
+This page has four sets of runs. The newest has [gateways, and the loss of a zone](#through-the-loss-of-a-zone). [The first](#the-first-runs) compares rates and latencies on a ledger of 3 GiB. The second,
 [with 102 GiB](#102-gib-on-61-machines), times refills, repairs, backups and a restore. The third shows [how those grow with the number of stores](#6-12-and-24-stores).
+
+## Through the loss of a zone
+
+**The question.** Do 120,000 transactions a second go on through the loss of the primary's zone, with no error at stock pgbench and nobody 5 s late?
+And do gateways give 2.5 times the rate of direct clients of 0.4.0? One machine cannot say. There a packet costs little, a gateway takes its cores from the database,
+and the kernel of a frozen process still acknowledges what is sent to it.
+
+**The answer.** No client saw an error in any of five losses, and exactly the acknowledged payments were posted. A loss itself made clients 1.2 to 1.9 s later.
+But **at 120,000 a second they were up to 7 s late, so that aim is missed.** The machines could not keep that rate even before the fault. The highest rate that went through with nobody 5 s late was 72,000.
+Gateways did 2.5, 2.7 and 1.7 times the rate of 0.4.0 on three sets of machines, taking the best run of each, and far less in their worst runs.
+
+### Method
+
+The scripts and the layout are in [`bench/separate_machines`](../bench/separate_machines). They follow [operating.md](../docs/guide/operating.md): each machine has the key of its role and one file of settings, and traffic between nodes is encrypted.
+
+| Role | First zone | Second zone | Third zone | In none | Cores each |
+|---|---|---|---|---|---|
+| Database node, with 6 workers and 128 MiB of cache | 1 | 1 | | | 8 |
+| Memory node | 4 | 4 | | | 2 |
+| Keeper | 1 | 1 | 1 | | 4 |
+| Further store, and etcd | 1 | 1 | 1 | | 2 |
+| pgbench, and a gateway with 2 workers | | | | 3 | 8 |
+
+The scale is 512, which is 3.2 GiB after the load and grows from there. Storage was slowed to 30,000 pages a second. Stock pgbench ran the yardstick's scripts with the `uniform` mix, and logged every transaction.
+It had 4,098 connections unless a row says otherwise, and reached its gateway by a Unix socket, or by TCP without TLS. Direct clients had TLS. A rate leaves out the 5 s after the last machine's logins, and covers the next 9 to 15 s, or longer in the turns below.
+After the runs the books were audited, and the growth of `payment` was compared with the payments that pgbench had logged as done. They were equal every time. Only the runs of 0.4.0 on the second and third sets had no audit afterwards.
+
+The machines were AMD EPYC guests, with an idle round trip of 2 to 3 ms. **Their traffic went through tunnels that use the machines' own cores, and their processors vary**: the first set was of family 26, and the others of family 25, the third without AVX-512.
+Their hosts were crowded, and withheld up to 4.3 of the primary's 8 cores for seconds on end. That decided most of the figures. We took a second and a third set in the hope of quieter hosts, and did not get them.
+The first set ran `b7c2f171`. Later runs have [the two changes below](#what-was-changed), and the other work of that day.
+
+### Through the loss
+
+The fault came 23 to 27 s into a run of 48 to 60 s. A cut drops all packets between the zone and the rest. A loss of power kills the zone's programs and drops their unsynced writes, and its machines then answer with resets.
+Lateness counts from when a transaction was due. These are all the runs that we made.
+
+| Set | The primary's zone | Offered | Done | Latest just before, s | Latest just after, s | Latest of all, s | Errors | Payments acknowledged, and posted |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Is cut off | 120,000 | 118,300 | 3.9 | 5.7 | **6.8** | 0 | 5,331,098 |
+| 1 | Loses its power | 120,000 | 112,600 | 2.6 | 3.8 | **7.1** | 0 | 5,200,785 |
+| 2 | Is cut off | 96,000 | 69,900 | 9.8 | 11.7 | **13.9** | 0 | 2,478,050 |
+| 3 | Is cut off | 60,000 | 60,000 | Under 0.3 | 1.9 | 1.9 | 0 | 2,200,905 |
+| 3 | Loses its power | 72,000 | 71,300 | Under 0.3 | 1.7 | 2.0 | 0 | 2,580,740 |
+
+The successor was warm each time. In the first run it did 102,000 in its first whole second, and 130,000 in its third. The lead never moved unless we caused that.
+Once the zone was back, the cluster became healthy again without help. After the last fault it was still refilling that pool when we stopped.
+
+The lateness of the first three rows was made outside the takeover. In the first run the primary did 142,000 in a second in which its host withheld 0.7 cores, and 61,000 in one in which it withheld 3.0. In the third it withheld 2.1 to 4.3 throughout.
+In the second run a memory node was late before the fault. After it, the host of one of the two remaining keepers withheld 1.1 to 1.9 of its 4 cores, and a commit took up to 22 ms instead of 5.
+**With a zone gone, the slower of two keepers sets the pace**, and there is no other pool.
+
+### Flat out
+
+| Set | Direct, 0.4.0: 1,026 clients | 2,049 clients | Gateways: 4,098 clients | 6,144 clients | 8,190 clients |
+|---|---|---|---|---|---|
+| 1 | 40,800; 31,800 | 57,900; 59,700 | **149,100**; 88,100; 55,500\* | | 71,100; 74,800 |
+| 2 | 42,200 | 47,600 | 101,400\*; 95,700\*; 102,000\*; 86,000\*; 114,300\*; **128,200**\*; 66,300; 95,400 | 100,000\* | |
+| 3 | | 48,700 | **84,500** | | |
+
+A star marks the mean of 49 to 94 s in which variants took turns. The runs of the two releases were minutes apart, and the hosts' load changed meanwhile, so the ratios are rough. The aim of 300,000 is far off.
+
+### What bounds it
+
+| On the primary's machine, first set | Direct, at 59,700 | Gateways, at 149,100 |
+|---|---|---|
+| The primary's CPU time for a transaction | 48 us | 26 us |
+| The tunnel, in cores | **0.86** | 0.57 |
+| Packets a second, in and out | 67,000; 78,000 | 21,000; 21,000 |
+| Bytes for a transaction, in and out | 2,100; 1,200 | 1,150; 950 |
+
+Direct clients are bound by packets, as before. We had guessed that bytes would bound gateways, and on a sound pool they do not: 171 MB a second came in, where the tunnel carries about 480.
+**The bound is the number of clients divided by the latency, and more clients do not help.** Of the 27 ms of a transaction, 14 were its miss and 5 its commit. The workers were two thirds busy.
+On the other sets a transaction took 37 to 58 us of CPU time, with a flat profile, and the workers were up to 80% busy.
+
+- **Half of a miss was the wait for its batch.** A link waited for as long as a round trip, which was 7 ms. So four links sent some 500 messages a second, beside 20,000 other packets.
+- **A slow memory node filled the link.** When its host paused one of the four, its fetches were raced. The primary then received 470 MB a second, of which 90 were slices, 75 pages from storage, and 15 pages from the other pool that it used.
+  The rest must have been pages from the other pool that had lost the race. Every round trip grew, and the rate fell by a third.
+- **With 8,190 clients the primary ran out of stacks to lend**, 40,000 times a second. Each such request gives its own stack back to the kernel, and `madvise` took 19% of the machine's time, mostly to flush other cores' TLBs.
+  The memory budget was nearly full too, and the longest waits were 7.6 and 9.0 s. We did not find which queue they were in. This is not mended.
+- **With 6,144 clients the busiest merchant's lock had up to 1,800 waiters**, who waited for up to 3.5 s.
+
+### What was changed
+
+A working copy changed variants every 2 s under one running load, so that the hosts' drift hit all alike. These are from the second set, in thousands a second. Compare only the rows of one series.
+
+| Series | Variant | Median | Mean | A miss, ms |
+|---|---|---|---|---|
+| 15 turns each | As before | 122 | 123 | 15.7 |
+| | **Four links wait 2 ms at most** | 126 | 128 | 12.1 |
+| | **The same, and more patience on a busy link** | 136 | 134 | 11.9 |
+| 14 turns each | As before | 100 | 100 | 17.4 |
+| | Links wait 2 ms | 104 | 106 | 14.3 |
+| 12 turns each, with 2 ms | Races as before | 108 | 109 | 13.2 |
+| | Few races to the other pool while most are lost | 116 | 111 | 12.9 |
+| | No race until a fetch has taken 100 ms | 118 | 121 | 12.5 |
+
+The two rows in bold were kept. Each gains about 5%, while single turns scatter by 10%.
+
+- A link now waits at most 0.5 ms times the number of links, but that cap is between 2 and 8 ms (`src/memory/pace.h`). Sixteen links or more wait as they did.
+- Once the typical round trip passes 3 ms, the patience with a node grows steeply (`src/memory/health_monitor.cc`). At 6 ms a node is slow from 72 ms on, instead of 24. A frozen one is still raced after 100 ms at most, and nothing changes below 3 ms.
+  The shorter wait needs this: alone it lowered the typical round trip, and with it the bar, so that four times as many fetches were raced.
+
+| Not kept | Found |
+|---|---|
+| Few races to the other pool while most are lost | It gained nothing in the turns with a slow node, since the other fetches went to storage for whole pages instead. The commit "Race the other pool only while that wins" has it |
+| Each worker's links on a beat of their own | 106 against 99, in six turns of which two were no better |
+| Links wait 1 ms | 92 against 98 with 2 ms, in six turns |
+| More stacks while memory has room | With 6,144 clients it ended the shortages, and gave 97 against 89 in six turns with different numbers of races. With 8,190 there is no such room |
+| A record waits 100 ms for its pages, and not 20 | 103 against 99 with 4,098 clients, and 108 against 89 with 6,144, where its turns had fewer races. A statement's timeout would be that much later |
+
+What should help more is to race with slices from the other pool, and to let a commit wait for the log without a stack. Neither was built.
+
+## The first runs
 
 A primary, a standby, a client, 16 memory nodes and 6 storage nodes, each on a virtual machine of its own, started from the
 release archive and a TOML file as in [operating.md](../docs/guide/operating.md).

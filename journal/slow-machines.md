@@ -42,6 +42,26 @@ a quarter of a machine that was starved already. A freeze is now no suspicion, a
 
 It does not notice a processor that is merely slower. A lossy network and one starved worker among many [came later](lead-follows-service.md). A simulated machine has no processor, so the simulation dictates the outcome of its trials.
 
+### Handovers on a machine that is merely busy
+
+Primaries sometimes handed over in test runs on an overloaded machine, to a standby beside them. We logged each trial of four clusters that shared four cores with neighbours that came and went.
+
+| The two nodes' trials | Pairs | Pairs that differed three times or more | The largest ratio |
+|---|---|---|---|
+| One second apart, as the rule held them | 46 | 5 | 3.7 |
+| Within 0.3 s of each other, by chance | 15 | 0 | 1.7 |
+
+So the rule compared seconds, and not nodes. It also compared the primary's slowest worker with the standby's mean, and in one trial the workers of a node got from 4% to 29%.
+
+| Option | Verdict |
+|---|---|
+| More rounds, or a larger ratio | A real crawl would take longer than N2 allows, or be missed. Not built |
+| Never hand over within one machine | Two containers there can have different quotas, and two virtual machines can share a host. Not built |
+| **The primary stands trial again while the standby does, and like is compared with like** | Chosen. It takes no more time, and a node that really crawls takes little from the other's trial |
+
+In the simulation, two nodes that share every slow second changed the lead before, and no longer do. With real processes the old rule never got as far as a handover in those experiments, of seven minutes in all, so the gain was not shown there.
+The tests of real crawls pass as before.
+
 ## A memory node that flaps
 
 A node that was stopped for 50 ms in every 100 took a third of storage: evictions moved its pages away, and the refill moved them back. Each return now earns a penalty

@@ -90,3 +90,51 @@ A range is twice the standard error of turns that were taken in random order in 
 - That the rig was bound by the primary's CPU time. Its workers look 99% busy because they spin.
 - That half of the disk's writes were zeros for new segments. On a small cluster the keeper did write twice its log. After a load of the standard rig, leaving them out changed nothing.
 - One series seemed to show 60 to 90% for shared cores. Its script had put all threads of the storage nodes on one core for the baseline, so it was discarded.
+
+## Later: the memory nodes' cores
+
+**With the disk out of the way, the limit was the memory nodes' four cores.** At 6 to 7 us for a transaction they allow about 600,000 a second, and their queues grow long before that.
+The earlier trials had drowned in the disk's noise. These ran at scale 512 with files in RAM, on a host that took no core away. The variants took turns of 1 s, three to five times in random order.
+Cells are thousands a second, with a standard error of about 10, unless they say otherwise. All have the changes against [second round trips](second-round-trips.md).
+
+| Each by itself | 14 workers, 256 x 16 | 17 workers, 306 x 16 | p99 at 450,000 offered, 17 workers, ms | pgbench, 14 workers |
+|---|---|---|---|---|
+| Before | 470 | 512 | 10.4 | 379 |
+| The memory nodes get two of the clients' cores | 567 | 614 | 10.0 | 373 |
+| They get half of those, and the storage nodes the others | 580 | 630 | 12.7 | 363 |
+| **They may use all of the clients' cores** | 585 | 638 | 7.4 | 369 |
+| **That, and turns of 300 us, not 1 ms** | 615 | 685 | 6.2 | 376 |
+| That, and instead a fixed beat of 700 us | 627 | 692 | 6.8 | 375 |
+| That, and instead a link sends when its reply has come, 400 us apart at least | 641 | 670 | 6.0 | 384 |
+
+The faster beats cost the memory nodes 0.5 to 1.1 us for a transaction, and [hurt where cores are short](links-go-first.md), so they were not kept. Shorter turns cost them nothing.
+With five nearly saturated workers on 12 cores, turns of 200 us changed those workers' CPU time by 0% ± 5. In other clusters, 16 workers did 612 pipelined and 358 with pgbench, and 20 did 598 pipelined. So there are still 14.
+
+A first series was lost: the host took up to 14 cores away, and the rate fell to a third.
+
+### The standard rig, with its disk
+
+`518c53a3` and the same with all these changes ran in turn, three times, on fresh data. Both were built by `make`, with a profile from before the changes. The loads ran in this order, for 2 to 6 s each.
+
+| Thousands a second | Before | After | p99 before, ms | p99 after, ms |
+|---|---|---|---|---|
+| pgbench, 64 clients | 59; 55; 51 | 63; 47; 59 | 5.2; 3.2; 6.3 | 4.6; 6.5; 2.7 |
+| pgbench, one client | 1.53; 1.61; 1.41 | 1.71; 1.30; 1.67 | 1.3; 1.2; 1.4 | 1.2; 3.5; 1.2 |
+| pgbench, 1,280 clients | 276; 310; 277 | 326; 265; 352 | 9.7; 6.9; 13.4 | 8.9; 14.1; 6.9 |
+| 425,000 offered on 256 connections with room for 16 | 425 | 425 | 16.3; 11.5; 22.5 | 16.9; 9.98; 7.3 |
+| 256 connections, 16 in flight | 485; 493; 484 | 545; 559; 594 | 15.7; 15.7; 16.0 | 12.8; 12.2; 11.5 |
+| 306 connections, 32 in flight | 550; 577; 511 | 641; 532; 727 | 37; 36; 41 | 34; 39; 24 |
+
+Only the row with 16 in flight lies clear of the noise. Those rates are bursts: [the disk](bytes-on-the-rigs-disk.md) would not keep them up.
+
+| After, at scale 1024 with files in RAM | Plain | With `--tls` | Share of the medians |
+|---|---|---|---|
+| 256 connections, 16 in flight | 623; 556; 620 | 508; 512; 513 | 82% |
+| pgbench, 1,280 clients | 395; 336; 348 | 217; 225; 219 | 63% |
+
+With TLS a pipelined transaction costs the primary 5 us more, the memory nodes 1.4 and the storage nodes 0.8. We did not profile that.
+
+### What stands in the way now
+
+At 690,000 a second, with 17 workers, four cores were idle, and 20 workers did less. So this machine's CPU time ends near 750,000, and its disk near 480,000.
+In a profile of five workers without LTO, the kernel had 35%, the statements with their commit 34%, finding and asking for pages 13%, and taking them in 12%. No function of ours had over 2%.

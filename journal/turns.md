@@ -1,5 +1,7 @@
 # What does a worker do in one turn?
 
+Turns have [since been cut to 300 us](time-on-one-machine.md#later-the-memory-nodes-cores).
+
 **In short.** A worker that is behind takes turns of up to 1 ms, not 200 us, which saves a tenth of the primary's CPU time. Its
 tasks pass a stage together in a `TurnBatch`. Descents in step and multishot receives gained nothing that we could measure.
 

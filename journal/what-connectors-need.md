@@ -13,5 +13,4 @@ Running the statements in the sources of Debezium and PeerDB showed five refusal
 
 ## What is left
 
-Debezium still cannot start, since it calls `pg_current_xact_id()`. The id in a stream's Begin is derived from the commit's position, so no transaction can know it beforehand.
-A real id needs a counter that no later primary repeats, a stored fate for each, and a place in the feed's header. A made-up number would mislead exporters that compare ids.
+Debezium also calls `pg_current_xact_id()`, which [came later](transaction-ids.md). The id in a stream's Begin is still derived from the commit's position, so it is not the one that the transaction was given.

@@ -9,6 +9,7 @@
  * A log is a sequence of entries, each of which is just the epoch that wrote it. A writer's first entry
  * is its marker. With REUSE, a writer may instead make the marker at the end of the chosen log its own.
  * With SKIP, a writer may tell a keeper to go on from a checkpoint, without sending it the log before that.
+ * With UPGRADES, that many times a keeper is replaced by another program in its process, and may keep its vote.
  */
 
 #ifndef EPOCHS
@@ -53,6 +54,12 @@
 #ifndef CAUGHT_UP
 #define CAUGHT_UP(k) (SIZE(log[k]) >= OWES(epoch, k))
 #endif
+#ifndef IS_AS_LEFT
+#define IS_AS_LEFT(k) (log[k] == left_log && promised[k] == left_promise)
+#endif
+#ifndef HAD_VOTE
+#define HAD_VOTE had_vote
+#endif
 #ifndef MAY_SKIP
 #define MAY_SKIP(k, size) (SIZE(log[k]) < (size))
 #endif
@@ -65,6 +72,7 @@ short log[KEEPERS];
 byte admitted;   /* These have a vote. */
 byte forgetful;  /* These have lost something, and have not been admitted since. */
 byte restarts;
+byte upgrades;
 short committed; /* The longest log that any client has been told is durable. */
 #ifdef REUSE
 byte settled;    /* The latest writer that has served clients. What they found absent must stay absent. */
@@ -192,13 +200,14 @@ proctype writer(byte epoch) {
   od
 }
 
-/* The keepers are alike, so we may suppose that they have their first faults in order. */
-inline fail(k) {
-  restarts < RESTARTS && k <= restarts ->
-  restarts++;
+/* Writers take it for a new incarnation. */
+inline restart(k) {
   admitted = admitted & ~ONLY(k);
   forget_debts(k);
-  for (each : 1 .. EPOCHS) { known[each - 1] = known[each - 1] & ~ONLY(k) };
+  for (each : 1 .. EPOCHS) { known[each - 1] = known[each - 1] & ~ONLY(k) }
+}
+
+inline maybe_forget(k) {
   do
   :: break
   :: (forgetful & ~ONLY(k)) == 0 && log[k] > 0 ->
@@ -210,7 +219,35 @@ inline fail(k) {
   od
 }
 
+/* The keepers are alike, so we may suppose that they have their first faults in order. */
+inline fail(k) {
+  restarts < RESTARTS && k <= restarts + upgrades ->
+  restarts++;
+  restart(k);
+  maybe_forget(k)
+}
+
+#ifdef UPGRADES
+/* The process remembers its vote and what its disk held. The disk may be swapped for an old copy in between. */
+inline upgrade(k) {
+  upgrades < UPGRADES && k <= restarts + upgrades ->
+  upgrades++;
+  had_vote = HAS(admitted, k);
+  left_log = log[k];
+  left_promise = promised[k];
+  restart(k);
+  maybe_forget(k);
+  admitted = (HAD_VOTE && IS_AS_LEFT(k) -> admitted | ONLY(k) : admitted);
+  had_vote = false; left_log = 0; left_promise = 0
+}
+#endif
+
 init {
+#ifdef UPGRADES
+  bool had_vote;
+  short left_log;
+  byte left_promise;
+#endif
   atomic {
     admitted = FIRST_ADMITTED;
     for (each : 1 .. EPOCHS) { run writer(each) }
@@ -219,5 +256,10 @@ init {
   :: atomic { fail(0) }
   :: atomic { fail(1) }
   :: atomic { fail(2) }
+#ifdef UPGRADES
+  :: atomic { upgrade(0) }
+  :: atomic { upgrade(1) }
+  :: atomic { upgrade(2) }
+#endif
   od
 }

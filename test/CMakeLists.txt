@@ -3,6 +3,7 @@ target_link_libraries(unit_test_main PUBLIC GTest::gmock)
 
 add_subdirectory(simulation)
 add_subdirectory(fuzz)
+add_subdirectory(upgrade)
 
 add_executable(append_bad_redo operations/append_bad_redo.cc)
 target_link_libraries(append_bad_redo PRIVATE spillway_cli)

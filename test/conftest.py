@@ -1,4 +1,5 @@
 import contextlib
+import os
 import shutil
 
 import pytest
@@ -9,6 +10,8 @@ from harness.schedule import LongestFirst, mark_as_listed
 
 
 def pytest_configure(config):
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        del os.environ[name]  # Or a test could reach the developer's own buckets.
     config.addinivalue_line("markers", "known_bug: see harness/marks.py")
     config.addinivalue_line("markers", "timing: may fail on a busy machine, so `make test` runs it apart from the load")
     config.addinivalue_line("markers", "slow: takes more than a few seconds, so `make check` leaves it out")

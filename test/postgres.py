@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.ports import PortBlock
 
-PROGRAMS = Path("/usr/lib/postgresql/15/bin")
+PROGRAMS = Path(os.environ.get("POSTGRES_PROGRAMS", "/usr/lib/postgresql/15/bin"))
 
 
 class Postgres:
@@ -42,3 +42,7 @@ class Postgres:
     def _run(self, program, *arguments):
         subprocess.run([PROGRAMS / program, f"--pgdata={self.directory}/data", *arguments], check=True,
                        user=self._user, cwd=self.directory, stdout=subprocess.DEVNULL)
+
+
+class Publisher(Postgres):
+    SETTINGS = Postgres.SETTINGS | {"wal_level": "logical"}

@@ -17,6 +17,8 @@ LOG_SIZES = {
     "reused markers and three writers": dict(EPOCHS=3, RESTARTS=0, LENGTH=3, REUSE=1),
     "reused markers and four writers": dict(EPOCHS=4, RESTARTS=0, LENGTH=2, REUSE=1),
     "skips and a lost disk": dict(EPOCHS=2, RESTARTS=1, LENGTH=3, SKIP=1),
+    "an upgrade and a lost disk": dict(EPOCHS=2, RESTARTS=1, LENGTH=2, UPGRADES=1),
+    "an upgrade of all": dict(EPOCHS=2, RESTARTS=0, LENGTH=2, UPGRADES=3),
 }
 
 REPLACEMENT_SIZES = {
@@ -47,6 +49,9 @@ BROKEN_RULES = {
     "admission without catching up": ("a restart or a lost disk", "CAUGHT_UP(k)=true"),
     "a late skip shortens a log": ("skips and a lost disk", "MAY_SKIP(k,size)=true"),
     "a skip beyond the durable log": ("skips and a lost disk", "IS_CHECKPOINT(size)=((size)<=SIZE(mine))"),
+    "a vote is inherited with a shorter log": ("an upgrade and a lost disk", "IS_AS_LEFT(k)=(promised[k]==left_promise)"),
+    "a vote is inherited with an older promise": ("an upgrade and a lost disk", "IS_AS_LEFT(k)=(log[k]==left_log)"),
+    "an upgrade gives a restarted keeper a vote": ("an upgrade and a lost disk", "HAD_VOTE=true"),
     "an empty newcomer votes": ("a replacement and a lost disk", "MAY_VOTE=true"),
     "no joint stage": ("a replacement and a rival", "QUORUM(stage,set)=((stage)<JOINT->OF_OLD(set):OF_NEW(set))"),
     "a step before the last is committed": ("a replacement and a rival", "IS_COMMITTED=true"),

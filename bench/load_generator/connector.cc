@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <postgresql/libpq-fe.h>
 
+#include "io/real/network.h"
+
 namespace spillway::bench {
 namespace {
 
@@ -24,6 +26,9 @@ Result<Keywords> read_keywords(const std::string& text) {
   return keywords;
 }
 
+// As with libpq, it then has a Unix socket, and that takes no TLS.
+bool is_directory(std::string_view host) { return host.starts_with('/'); }
+
 Result<std::vector<io::Address>> read_hosts(Keywords& keywords) {
   const std::vector<std::string> hosts = absl::StrSplit(keywords["host"], ',');
   const std::vector<std::string> ports = absl::StrSplit(keywords["port"], ',');
@@ -32,7 +37,9 @@ Result<std::vector<io::Address>> read_hosts(Keywords& keywords) {
   }
   std::vector<io::Address> addresses;
   for (size_t i = 0; i < hosts.size(); ++i) {
-    ASSIGN_OR_RETURN(addresses.emplace_back(), io::Address::parse(hosts[i] + ":" + ports[i % ports.size()]));
+    const std::string host = is_directory(hosts[i]) ? "localhost" : hosts[i];
+    ASSIGN_OR_RETURN(addresses.emplace_back(), io::Address::parse(host + ":" + ports[i % ports.size()]));
+    if (is_directory(hosts[i])) addresses.back().host = hosts[i];
   }
   return addresses;
 }
@@ -77,9 +84,13 @@ Result<Connector::Link> Connector::connect(io::Duration timeout, std::optional<s
 }
 
 Result<Connection> Connector::log_in(const io::Address& address, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(auto socket, network_.connect(address, deadline));
+  const bool is_local = is_directory(address.host);
+  ASSIGN_OR_RETURN(
+      auto socket,
+      is_local ? io::connect_to_path(fmt::format("{}/.s.PGSQL.{}", address.host, address.port), deadline)
+               : network_.connect(address, deadline));
   Connection connection(std::move(socket));
-  if (dsn_.tls) {
+  if (dsn_.tls && !is_local) {
     ASSIGN_OR_RETURN(const bool is_encrypted, connection.encrypt(*dsn_.tls, address.host, deadline));
     if (!is_encrypted && dsn_.requires_tls) return error(Code::invalid_argument, "{} has no TLS", address);
   }

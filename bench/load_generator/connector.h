@@ -11,7 +11,7 @@
 namespace spillway::bench {
 
 // What is used of a libpq connection string or URI: host, port, user, dbname, password, sslmode and
-// sslrootcert.
+// sslrootcert. A host that begins with a slash is the directory of a Unix socket.
 struct Dsn {
   static Result<Dsn> parse(const std::string& text);
 

@@ -41,6 +41,11 @@ class Spillway:
     def _status(self):
         return json.loads(self._run("status", "--json"))
 
+    def addresses(self):
+        """Of a cluster that has a gateway."""
+        status = self._status()
+        return {"direct": status["dsn"], "gateway": status["gateway_dsn"]}
+
     def primary_metrics(self):
         """Summed over their labels."""
         primary = next(node for node in self.nodes if node["role"] == "primary")

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/row_filler.h"
+
 namespace spillway::bench {
 namespace {
 
@@ -93,9 +95,11 @@ bool MadeUpLog::has_room() const {
 void MadeUpLog::add_format(std::string& groups) {
   const PageId page{formatted_pages_.load()};
   versions_[raw(page)] = next_lsn();
-  store(after_.data(), balance_at(version(page)));
   group_.begin_format(page, {});
-  for (uint64_t row = 0; row < rows_; ++row) group_.add_entry({bytes_of(key_of(row)), after_});
+  for (uint64_t row = 0; row < rows_; ++row) {
+    write_row(row, balance_at(version(page)), after_);
+    group_.add_entry({bytes_of(key_of(row)), after_});
+  }
   finish_group(groups);
   ++formatted_pages_;
 }
@@ -107,7 +111,8 @@ void MadeUpLog::add_changes(std::string& groups) {
     const PageId page{first + random_.below(versions_.size() * (record + 1) / records_per_group - first)};
     const Lsn previous = std::exchange(versions_[raw(page)], next_lsn());
     group_.begin_change(page, previous, RootId{});
-    store(before_.data(), balance_at(previous));
+    write_row(raw(page) % rows_, balance_at(previous), before_);
+    after_ = before_;
     store(after_.data(), balance_at(version(page)));
     group_.update(bytes_of(key_of(raw(page) % rows_)), before_, after_);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "storage/row_filler.h"
+
 namespace spillway::bench {
 namespace {
 
@@ -37,7 +39,7 @@ Status RedoLoad::format_all_pages() {
   for (const Expectation& expected : pages_) {
     group_.begin_format(expected.page, {});
     for (uint64_t row = 0; row < rows_per_page; ++row) {
-      store(value.data(), balance_of(expected.page, row, 0));
+      write_row(row, balance_of(expected.page, row, 0), value);
       group_.add_entry({bytes_of(key_of(row)), value});
     }
     RETURN_IF_ERROR(append());
@@ -53,7 +55,8 @@ Status RedoLoad::append_group() {
     Expectation& page = pages_[record * range + random_.below(spread)];
     const uint64_t row = page.changes % rows_per_page;
     group_.begin_change(page.page, page.version, RootId{});
-    store(before_.data(), balance_of(page.page, row, page.changes));
+    write_row(row, balance_of(page.page, row, page.changes), before_);
+    after_ = before_;
     store(after_.data(), balance_of(page.page, row, page.changes + 1));
     group_.update(bytes_of(key_of(row)), before_, after_);
     ++page.changes;

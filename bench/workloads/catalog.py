@@ -1,7 +1,7 @@
 """The workloads. Their scripts say what they do, and check the answers that they get."""
 import re
 from dataclasses import dataclass
-from typing import Callable
+from typing import Any, Callable
 
 from data_sets import BANK, CARDS, DOCUMENTS, HERE, INVOICES, ORDERS, PAYMENTS, PAYROLL, SCANS, STOCK
 
@@ -9,7 +9,7 @@ from data_sets import BANK, CARDS, DOCUMENTS, HERE, INVOICES, ORDERS, PAYMENTS, 
 @dataclass
 class Workload:
     name: str
-    data_set: object
+    data_set: Any
     scripts: list  # Of texts with their weights.
     protocol: str = "prepared"
     flags: tuple = ()
@@ -45,6 +45,16 @@ def with_wallets(choice):
     def chosen(text):
         return re.sub(r"\\set (wallet|owner) .*\n", lambda line: f"{choice}\\set {line[1]} :chosen\n", text)
     return [(chosen(PAY), 80), (chosen(script("../yardstick/statement")), 20)]
+
+
+def from_afar(text, busy_percent=0):
+    """Statement by statement, with 0.5 ms before the COMMIT. One merchant gets that share, and the others equal ones."""
+    merchant = f"\\set merchant CASE WHEN random(1, 100) <= {busy_percent} THEN 0 ELSE random(0, :merchants - 1) END\n"
+    return re.sub(r"\\set merchant .*\n", lambda _: merchant, interactive(text)).replace("COMMIT;", "\\sleep 500 us\nCOMMIT;")
+
+
+def with_shared_additions(text):
+    return f"\\if :step = 0\nSET spillway.shared_additions = on;\n\\set step 1\n\\endif\n{text}"
 
 
 def at_level(level, text):
@@ -85,6 +95,10 @@ WORKLOADS = [
     Workload("one-message", PAYMENTS, only(with_literals(in_one_message(PAY))), "simple"),
     Workload("reconnect", PAYMENTS, only(PAY), flags=("--connect",), clients=an_eighth),
     Workload("fee-row", PAYMENTS, only(PAY_WITH_FEE)),
+    Workload("even-merchants", PAYMENTS, only(from_afar(PAY))),
+    Workload("busy-merchant", PAYMENTS, only(from_afar(PAY, 30))),
+    Workload("even-merchants-shared", PAYMENTS, only(with_shared_additions(from_afar(PAY)))),
+    Workload("busy-merchant-shared", PAYMENTS, only(with_shared_additions(from_afar(PAY, 30)))),
     Workload("moving-hot-set", PAYMENTS, with_wallets(script("payments/moving_hot_set"))),
     Workload("scattered-hot-set", PAYMENTS, with_wallets(script("payments/scattered_hot_set"))),
     Workload("pay-beside-audits", PAYMENTS, only(PAY), beside=plain(PAYMENTS, "audit", clients=lambda usual: 2)),
@@ -109,6 +123,7 @@ WORKLOADS = [
     plain(BANK, "by-number"),
     plain(BANK, "last-transfers"),
     plain(BANK, "reconcile"),
+    plain(BANK, "reconcile-range", clients=an_eighth),
     plain(BANK, "either-side"),
     plain(BANK, "settle"),
     plain(BANK, "upsert"),
@@ -130,7 +145,9 @@ WORKLOADS = [
     Workload("settlements", CARDS, mixed(CARDS, charge=80, statement=15, settle=5)),
     Workload("amendments", INVOICES, mixed(INVOICES, amend=85, statement=15)),
     Workload("bank-orders", ORDERS, mixed(ORDERS, place_and_settle=80, statement=20)),
-    Workload("wages", PAYROLL, mixed(PAYROLL, purchase=89, statement=10, wages=1), clients=lambda usual: min(usual, 64)),
+    Workload("wages", PAYROLL, mixed(PAYROLL, purchase=89, statement=10, wages=1)),
+    Workload("dividends", PAYROLL, mixed(PAYROLL, purchase=85, statement=10, dividend=5)),
+    Workload("bonuses", PAYROLL, mixed(PAYROLL, purchase=88, statement=10, bonus=2)),
 
     *(Workload(name, STOCK, [], flags=(f"--builtin={name}",)) for name in ("tpcb-like", "simple-update", "select-only")),
 ]

@@ -2,7 +2,7 @@
 
 One file for each bug that has been fixed since `8dac77e`: how it showed, its cause, the fix, the tests and the cost. A number is
 the one that the bug got in the review of that commit. Those without one were found later. The bugs that are still open are
-among the [known issues](../../docs/known-issues.md).
+among the [known issues](../../docs/known-issues.md). Before you read single files, read [the causes that recur](../recurring-causes.md).
 
 ## The log and the orders
 
@@ -137,6 +137,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`--accept-loss` kept half of an UPDATE, and rows that broke a constraint](repair-row-that-never-existed.md) |
 |  | [`--accept-loss` deleted the sound long rows of a leaf](repair-deleted-sound-long-rows.md) |
 |  | [After the upgrade, old rows broke a CHECK that counted as valid](repair-old-rows-break-a-check.md) |
+|  | [A generated value of 0.3.0 could be read until the check reached its table](repair-generated-value-before-its-check.md) |
 |  | [The upgrade passed over spoiled indexes, slots, long rows and checks](../trusting-no-earlier-version.md) |
 |  | [An upgrade on a full log left no primary](repair-upgrade-on-a-full-log.md) |
 |  | [`--accept-loss` could keep half of an UPDATE of a row that 0.3.0 had written](repair-mixed-row-of-an-earlier-release.md) |
@@ -224,6 +225,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The only keeper did not make its files again](backup-only-keepers-files-not-repaired.md) |
 |  | [A command died of its own progress line](backup-output-on-a-full-disk.md) |
 |  | [The repair of the archive left log with too few copies](backup-repair-left-the-archive-thin.md) |
+|  | [`check-backup` said for ever that a former keeper's files were missing](backup-repair-copy-with-the-same-start.md) |
 |  | [A copied tombstone freed the log of an absent copy](backup-copied-tombstone.md) |
 |  | [Copies of one backup at one mount point share a record](backup-copies-at-one-mount-point.md) |
 |  | [A restore took a damaged first file of a timeline for the end](backup-damage-after-a-restart.md) |
@@ -267,6 +269,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A build took minutes to follow a large commit whose rows were locked amid its fold](txn-build-behind-a-fold.md) |
 |  | [A build that had fallen far behind the log fell ever further, and nobody was slowed for it](txn-build-far-behind.md) |
 |  | [Under a cache of 1 MiB, a CREATE INDEX beside many clients takes up to a minute or more](txn-slow-rounds.md) |
+|  | [One second of batches could be half a minute of a build](txn-a-second-of-batches.md) |
 |  | [A writer with one snapshot walks a leaf's history for each row](txn-snapshot-writers-walk-history.md) |
 |  | [An INSERT waited for a row that was merely locked](txn-insert-waited-for-a-mere-lock.md) |
 |  | [`status` missed a blocker whose victims used only NOWAIT](txn-nowait-blocker-unseen.md) |
@@ -395,6 +398,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The upgrade changed what views of 0.3.0 mean](sql-old-views-changed-their-meaning.md) |
 |  | [Another owner's overload failed every function that met it](sql-overload-of-another-owner.md) |
 |  | [Built-in aggregates hid a user's overloads](sql-overloads-of-aggregates.md) |
+|  | [An outer query's aggregate inside another aggregate gave a number](sql-outer-aggregate-inside-an-aggregate.md) |
 |  | [Overloads on domains were mixed up](sql-overloads-on-domains.md) |
 |  | [A dumped view named fields that had been renamed](sql-printed-fields.md) |
 |  | [A function that waited for a migration filled the old row type](sql-row-variable-beside-a-migration.md) |
@@ -574,6 +578,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A user held up its new password by keeping its own account locked](security-password-held-up.md) |
 |  | [The schema took the primary beyond its bound on memory](security-schema-beyond-the-bound.md) |
 |  | [Idle sessions used up the memory of a migration](schema-lists-of-idle-sessions.md) |
+|  | [Outdated plans kept their schemas, until statements got 53200](plans-kept-their-schemas.md) |
 |  | [After a failover, CHECKs counted for more memory than before](schema-checks-after-a-failover.md) |
 |  | [A limit on file sizes killed the primary, and the monitoring port took its descriptors](security-limits-of-the-process.md) |
 |  | [A BEFORE trigger of a cascade ran as the session's role](rights-cascade-before-trigger.md) |
@@ -624,6 +629,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The thread sanitizer reported a race between two lives of one descriptor](promises-false-race-on-descriptors.md) |
 | promises 5 | [A small memory node passed its bound, and with TLS strangers took 240 MiB of any node](promises-05-small-memory-node.md) |
 |  | [A session at a gateway outlived NOLOGIN](gateway-session-outlived-nologin.md) |
+|  | [A gateway's client that had once had a temporary table was closed at every failover](gateway-dropped-temporary-table.md) |
 
 ## Found by the simulations
 
@@ -682,6 +688,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [While the keepers' disks hung, one TRUNCATE stopped every read](txn-one-truncate-stopped-every-read.md) |
 |  | [A session that had met an undurable row could read nothing any more](txn-refused-session-read-no-more.md) |
 |  | [An INSERT was silent for 7.8 s while the keepers' disks hung](txn-waited-twice-for-hung-disks.md) |
+|  | [Without a storage majority, requests in flight each waited 3.9 s in turn](txn-requests-in-flight-waited-in-turn.md) |
 |  | [A resumed backup on several servers never ended](backup-resumed-for-ever.md) |
 |  | [`status` said Healthy without having asked a keeper that had just died](status-unlisted-storage-node.md) |
 |  | [A keeper whose log-limit was smaller than one commit never caught up](log-commit-larger-than-a-keepers-limit.md) |
@@ -719,3 +726,14 @@ among the [known issues](../../docs/known-issues.md).
 |  | [With a zone lost, one frozen store stopped all commits within a second](store-charged-for-the-whole-log.md) |
 |  | [A standby that was a few seconds behind started cold](standby-cold-for-a-few-seconds.md) |
 |  | [`release-page` kept a damaged short column, and said that no row was lost](repair-kept-a-damaged-short-column.md) |
+|  | [`release-page` kept a value that was computed from damage, and said that no row was lost](repair-kept-a-computed-value.md) |
+|  | [A gateway resumed a terminated session, and its statement committed](terminated-session-resumed.md) |
+|  | [A session whose gateway was cut off could go on in a new database of the same name](session-went-on-in-another-database.md) |
+|  | [A transaction did not see its own shared addition, and the first adder failed others](shared-additions-unseen.md) |
+|  | [Through a gateway, a prepared statement's label could come to mean another value](gateway-statement-lost-its-labels.md) |
+|  | [The client of a gateway that was not heard sometimes lost its connection](farewell-through-an-unheard-gateway.md) |
+|  | [Through a gateway, a statement that a switchover interrupted could fail with `57014`](switchover-taken-for-a-cancel-request.md) |
+|  | [An upgrade waited for the archive, and the archive then stood still for 26 s](upgrade-waited-for-the-archive.md) |
+|  | [A restore stored an encrypted backup in the clear, and `check-backup` passed an archive whose key was missing](backup-keys-not-asked-for.md) |
+|  | [A node without the master key joined an encrypted cluster, and stored its rows in the clear](plain-node-joined-an-encrypted-cluster.md) |
+|  | [A backup to a bucket could fail at its very end, with "Callback aborted"](backup-cancelled-its-own-upload.md) |

@@ -15,11 +15,11 @@ The byte also counts if it has kept its distance from either end of the patch.
 ## What is left
 
 Redo cannot show whether a byte that has changed was computed from the damaged one, as in `balance = balance + 1`. To doubt every such leaf would ask for the operator's consent also where an update has overwritten all damage.
-A short value between two that change their length keeps neither distance. Both are known issues.
+A short value between two that change their length keeps neither distance. Both [have been mended since](repair-kept-a-computed-value.md), by doubting every quarantined leaf.
 
 ## Tests
 
-`Quarantine.SoDoesOneThatKeepsADamagedByteCloseToThoseThatItChanges`.
+The rule and its test went with that change.
 
 ## Cost
 

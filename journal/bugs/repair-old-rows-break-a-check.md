@@ -19,7 +19,8 @@ After the indexes, `sql/repair/rule_upgrade.h` reads each table with a rule whos
 - If a row breaks a domain or has an outdated generated value, `status` names it and stays Degraded until it is updated or deleted.
 
 The upgrade changes no row. An UPDATE would fire triggers that nobody asked for, and a rewrite would change committed amounts behind the triggers and foreign keys.
-So **until the operator acts, such a row keeps its old value.** PostgreSQL too keeps a stored value when its function comes to give another (`scripts/generated_columns.sql`).
+So until the operator acts, such a row keeps its old value. PostgreSQL too keeps a stored value when its function comes to give another (`scripts/generated_columns.sql`).
+We no longer give that value out: the column is marked, and a statement that reads it is refused where it is planned. Marking every generated column from the start would stop sound ledgers for hours.
 
 The first attempt passed over every check with a user's function, which a repair's session could not call. That session now can, as the table's owner
 and in a transaction that only reads. A rule that needs more, such as a writer's search path or `nextval`, cannot be judged, and the node's log says so.

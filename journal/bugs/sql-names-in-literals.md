@@ -17,4 +17,7 @@ Such lists now come from `members_of`.
 The upgrade at first preferred the definition's own schema to `public`. A table `app.t` with `DEFAULT next_id('numbers')`, used under the default search path, then drew from `app.numbers` instead of `public.numbers`.
 A name that both schemas have now stays a name, and the log says so. The upgrade had also missed a parameter's `DEFAULT 'numbers'`.
 
+A name that stayed still missed a rename in silence. Now its use is an error that lists the definitions which hold it. The test is made where a stored literal is looked up, so it covers
+arrays and every kind of definition without the upgrade having to find them. Writing a mark into the text was rejected, since dumps would carry it.
+
 **Test:** `test/differential/test_what_definitions_name.py`, `NameUpgrade.*` in `sql_test` and `test/old_data/test_old_names.py`.

@@ -1,5 +1,5 @@
-// Archiver copies a keeper's durable log to an archive. It lets no checkpoint through to the keeper's
-// feed that is ahead of the archive.
+// Archiver copies a keeper's durable log to an archive in a directory, or on backup servers. It lets no
+// checkpoint through to the keeper's feed that is ahead of the archive.
 //   AV1. So log is freed only when a majority of the nodes have archived it. One node's archive has gaps
 //        where it was away; all of them together have none.
 //   AV2. If the archive cannot be written, the log fills, and writes are refused (P4) for that reason.
@@ -12,39 +12,33 @@
 //        ranks or servers when they archived that.
 //   AV6. A client learns before the keepers that its commit is durable. So a keeper that has no writer also
 //        archives the log that it holds beyond what it knows to be durable, in a file of its own.
-//   AV7. Before it is destroyed, it archives all that the node has, or says that it could not.
+//   AV7. Before it is destroyed, it archives all that the node has, or says that it could not. Only in an upgrade
+//        does it leave that to the next program.
 //   AV8. It makes again the files that have been lost or damaged (archiving/archive_repair.h).
+//   AV9. It also archives each signed head that the node witnesses. So a keeper that forges its copy of the log
+//        cannot hide a change of users from a restore.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
-#include <atomic>
 #include <deque>
-#include <map>
 #include <memory>
 
 #include "backup/archiving/archive_writer.h"
+#include "backup/archiving/log_archiver.h"
 #include "backup/repository/archive_files.h"
 #include "backup/server/local_repository.h"
-#include "io/environment.h"
-#include "log/redo_feed.h"
-#include "storage/common/backup_hooks.h"
 
 namespace spillway::backup {
 
-class Archiver final : public storage::LogArchive {
+class Archiver final : public LogArchiver {
  public:
-  // See Location for the form of `archive`.
-  static Result<std::unique_ptr<Archiver>> open(io::Environment& environment,
-                                                const storage::StoreOptions& options,
-                                                const std::string& archive, log::RedoFeed& feed,
-                                                Lsn unrecorded_until = no_lsn);
-  ~Archiver() override;
-
-  void report(const log::StoreProgress& progress) override;
-  void add_backup(const std::string& record, std::function<void()> on_recorded) override;
-  std::string trouble() const override;
-  Lsn archived() const override;
+  // See Location for the form of `archive`. For a bucket, it returns a BucketArchiver.
+  static Result<std::unique_ptr<LogArchiver>> open(io::Environment& environment,
+                                                   const storage::StoreOptions& options,
+                                                   const std::string& archive, log::RedoFeed& feed,
+                                                   const ArchivingNodeFacts& facts = {});
+  ~Archiver() override { stop(tasks_); }
 
  private:
   // Log that needs a second copy (AV5).
@@ -55,7 +49,7 @@ class Archiver final : public storage::LogArchive {
   };
 
   Archiver(io::Environment& environment, const storage::StoreOptions& options, Destination archive,
-           log::RedoFeed& feed);
+           log::RedoFeed& feed, const ArchivingNodeFacts& facts);
 
   Status make_directory(LocalRepository& disk);
   void run();
@@ -64,67 +58,47 @@ class Archiver final : public storage::LogArchive {
   Lsn find_end(const log::Lineage& lineage, bool finds_strays);
   Status copy_next();
   Status write_gathered();
-  Status write_tail();
   // Runs something that may wait for the archive, and says so if its disk hangs.
   void watching_disk(absl::FunctionRef<void()> wait);
 
   void run_repairs();
-  void run_backup_records();
 
   void run_second_copies();
   Status copy_stray();
 
-  Status gather(ArchiveBatch& batch, Lsn limit, std::string& groups, io::Deadline deadline);
-  Lsn end_of_timeline_at(Lsn position) const;
+  LogPacker empty_log_at(Lsn position) const { return {cluster_, layout_, position}; }
+  Status gather_for_file(LogPacker& log, Lsn limit, std::string& groups, io::Deadline deadline);
   Lsn next_file_boundary(Lsn position) const;
-  bool ends_file(const ArchiveBatch& batch) const;
-  Result<size_t> write(ArchiveWriter& writer, const ArchiveBatch& batch, std::vector<size_t> servers);
+  bool ends_file(const LogPacker& log) const;
+  // `notice` goes before it.
+  Result<size_t> write(ArchiveWriter& writer, const LogPacker& log, std::string notice,
+                       std::vector<size_t> servers);
   std::vector<size_t> servers_for(Lsn position) const;
   bool keeps_two_copies() const { return archive_.repositories.size() >= 3; }
   bool has_own_server_at(Lsn position);
 
-  void note_outcome(std::string& trouble, std::string_view failure, const Status& status);
   void publish();
-  void pass_on_progress();
 
-  io::Environment& environment_;
-  const ClusterId cluster_;
-  const io::Address self_;
   const uint64_t stretch_bytes_;  // After so much log, each keeper moves on to its next server.
   const uint64_t file_bytes_;
   const uint64_t most_gathered_bytes_;
   uint64_t burst_bytes_;  // The same, while it keeps up with the log.
   bool is_local_ = false;
-  const Destination archive_;
-  const std::string directory_;
-  log::RedoFeed& feed_;
 
   // All tasks run on one worker, and these are theirs.
   ArchiveWriter writer_;
-  ArchiveBatch gathered_;           // All before it is archived.
+  LogPacker gathered_;              // All before it is archived.
   Lsn passed_over_from_ = max_lsn;  // Until the archive has been told of that gap.
   Lsn written_{};                   // The end of its last file.
   bool must_end_file_ = false;
   io::Instant synced_at_;
   std::string groups_;
-  std::pair<Lsn, Lsn> written_tail_;  // Its start and end.
   ArchiveWriter second_writer_;
   std::deque<Stray> strays_;
   std::vector<io::Address> peers_;
   io::Instant peers_settled_at_;
   Lsn own_servers_from_{};
-  Lsn unrecorded_until_{};  // See keeper_upgrade.h.
-  bool owes_starting_mark_ = false;
   bool has_ended_ = false;
-
-  std::atomic<bool> is_stopping_ = false;
-  mutable Latch latch_;
-  log::Lineage lineage_;  // That of the log that has been gathered. Only run() changes it.
-  Lsn synced_{};          // With all the copies that it needs.
-  log::StoreProgress progress_;
-  std::map<std::string, std::function<void()>> unwritten_records_;
-  std::string trouble_;
-  std::string trouble_with_second_copies_;
 
   io::TaskGroup making_directory_;
   io::TaskGroup repairing_;

@@ -369,6 +369,8 @@ Result<BackupSummary> take_backup(io::Environment& environment, const BackupOpti
                                   const ShowProgress& show) {
   ASSIGN_OR_RETURN(Destination destination,
                    open_destination(environment, options.location, patience_with_server));
+  if (storage::Location::names_bucket(options.location) && destination.path == "/")
+    return error(Code::invalid_argument, "{}: expected a name after the bucket's", options.location);
   ASSIGN_OR_RETURN(destination.path, find_place_behind_link(destination, options));
   if (options.copies > destination.repositories.size()) {
     return error(Code::invalid_argument, "{} copies need as many backup servers", options.copies);

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "backup/blobs/directory_store.h"
 #include "backup/expiry.h"
 #include "backup/format/backup_file.h"
 #include "backup/format/fields.h"
@@ -153,7 +154,8 @@ class FaultyRepository {
     return story_.tool().run([&] {
       io::Disk& disk = story_.tool().disk();
       CHECK_OK(disk.create_directories("/scratch"));
-      CHECK_OK(save_backup_file(disk, "/scratch", label_file_name, encode_fields(label)));
+      DirectoryStore files(disk);
+      CHECK_OK(save_backup_file(files, "/scratch", label_file_name, encode_fields(label)));
       return must(disk.read_file("/scratch/label"));
     });
   }

@@ -1,6 +1,7 @@
 // Files and replies whose checksums fit, and which no honest node would make. test/fuzz looks for more.
 #include <gmock/gmock.h>
 
+#include "backup/blobs/directory_store.h"
 #include "backup/compare_logs.h"
 #include "backup/rebuild/archived_log.h"
 #include "backup/repository/remote_repository.h"
@@ -44,9 +45,10 @@ std::unique_ptr<io::ChannelServer> start_liar(io::Machine& machine, ClusterId cl
 
 TEST(ForgedBackup, ALayoutThatNoStoreCanHaveIsRefused) {
   with_label([](BackupStory& story, io::Disk& disk, BackupLabel label) {
+    DirectoryStore files(disk);
     for (const uint32_t block_bytes : {0U, 100U, 4096U, 1U << 30}) {
       label.plan.layout.block_bytes = block_bytes;
-      ASSERT_OK(save_backup_file(disk, "/monday", label_file_name, encode_fields(label)));
+      ASSERT_OK(save_backup_file(files, "/monday", label_file_name, encode_fields(label)));
       EXPECT_CODE(restore_monday(story), Code::corrupt);
     }
   });
@@ -54,10 +56,11 @@ TEST(ForgedBackup, ALayoutThatNoStoreCanHaveIsRefused) {
 
 TEST(ForgedBackup, WhatIsNoImageOfAPageIsNotPutIntoAStore) {
   with_label([](BackupStory& story, io::Disk& disk, const BackupLabel& label) {
+    DirectoryStore files(disk);
     const PieceName name = label.pieces.front();
     const page::ImageHeader header{.id = label.plan.layout.first_page(name.extent), .lsn = name.as_of};
     for (const size_t size : {10, 100'000}) {
-      PieceWriter piece = must(PieceWriter::create(disk, "/monday", label.plan, name));
+      PieceWriter piece = must(PieceWriter::create(files, "/monday", label.plan, name, {}));
       ASSERT_OK(piece.add_image(std::string(bytes_of(header)).append(size, 'x')));
       must(piece.finish());
       EXPECT_CODE(restore_monday(story), Code::corrupt);

@@ -33,6 +33,7 @@ class CopyOfKeepers {
 
  private:
   void restart(absl::FunctionRef<void(size_t)> while_down) {
+    fleet_.stop_primary();  // Or it might tell the first copy that starts how far the log had come.
     for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) fleet_.crash(node);
     for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
       while_down(node);

@@ -71,7 +71,7 @@ class LogExpiry {
     if (backup.plan.cluster != cluster_) return;
     BackupDirectory& directory = directories_[checksum_of_directory(location)];
     directory.path = checksum_of_path(location);
-    if (!storage::Location::names_servers(location)) directory.birth = birth_of_directory(location);
+    if (!storage::Location::is_remote(location)) directory.birth = birth_of_directory(location);
     directory.backups.push_back(std::move(backup));
   }
 
@@ -170,7 +170,7 @@ class LogExpiry {
     for (const ArchiveFile& file : files) {
       const Lsn needed = needed_from(file.name.timeline.history, needs);
       if (file.name.start >= needed) continue;
-      if (file.name.start + archive_file_reach > needed) {
+      if (file.name.reach() > needed) {
         if (file.name == newest[series_of(file)]) continue;  // It may still be growing.
         const Result<ArchiveExcerpt> rest = file.repository->read_archive(file.path, {cluster_, needed});
         if (!rest.ok() && !is_unreadable(rest.status())) return rest.status();
@@ -187,6 +187,9 @@ class LogExpiry {
       if (tail.name.start < needed_from(tail.name.timeline.history, needs) &&
           (tail.name.has_ticks() || !is_newest))
         expired.push_back(tail);
+    }
+    for (const ArchiveFile& head : listing_.heads) {
+      if (head.name.start < needed_from(head.name.timeline.history, needs)) expired.push_back(head);
     }
     return expired;
   }

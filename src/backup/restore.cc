@@ -15,6 +15,8 @@
 namespace spillway::backup {
 namespace {
 
+// Each takes some 55 MiB there. Its piece comes over several connections (journal/buckets.md).
+constexpr size_t extents_at_once_from_a_bucket = 6;
 // Time enough for a backup server to be restarted.
 constexpr io::Duration patience_of_restore = std::chrono::minutes(1);
 constexpr size_t shards_checked_at_once = 8;
@@ -28,6 +30,25 @@ Result<std::optional<Destination>> open_archive(io::Environment& environment, co
   if (source.archive.empty()) return std::optional<Destination>();
   ASSIGN_OR_RETURN(Destination archive, open_destination(environment, source.archive, patience_of_restore));
   return std::optional(std::move(archive));
+}
+
+// A backup server decrypts what it sends, so the restore would succeed without a key, and store it in the clear.
+Status check_stays_encrypted(io::Environment& environment, const std::vector<BackupPart>& parts) {
+  if (!io::master_keys_of(environment).empty()) return {};
+  Status silence;
+  for (const BackupPart& part : parts) {
+    const Result<std::string> key = part.repository->master_key_id();
+    if (key.ok() && key->empty()) return {};
+    if (key.ok()) {
+      return error(
+          Code::not_permitted,
+          "the backup servers have master key {}, so the new cluster must be encrypted too; give a key "
+          "with --master-key-file or --master-key-command",
+          *key);
+    }
+    silence = key.status();
+  }
+  return silence;
 }
 
 Status load_extent(const std::vector<LoadedStore>& stores, storage::ExtentId extent,
@@ -92,6 +113,7 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
     return error(Code::invalid_argument,
                  "a restored cluster needs a new id, or the old one's nodes would be taken for its own");
   }
+  RETURN_IF_ERROR(check_stays_encrypted(environment, parts));
 
   std::vector<storage::StoreIdentity> identities;
   for (const RestoreOptions::Store& store : options.stores) identities.push_back(store.identity);
@@ -101,6 +123,8 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
       .target = options.source.target,
       .redo_memory_bytes = options.redo_memory_bytes,
       .extents_at_once = environment.worker_count() + 2};  // Some are waiting for the disk.
+  if (storage::Location::names_bucket(options.source.backup))
+    rebuild.extents_at_once = std::min(rebuild.extents_at_once, extents_at_once_from_a_bucket);
   std::vector<LoadedStore> stores;
   for (const auto& [identity, directory] : options.stores) {
     if (directory.empty()) continue;

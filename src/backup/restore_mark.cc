@@ -1,5 +1,6 @@
 #include "backup/restore_mark.h"
 
+#include "backup/blobs/directory_store.h"
 #include "backup/format/backup_file.h"
 #include "backup/format/fields.h"
 #include "storage/common/backup_hooks.h"
@@ -13,7 +14,8 @@ constexpr io::Duration longest_wait_for_keeper = std::chrono::minutes(1);
 }  // namespace
 
 Status mark_as_restored(io::Disk& disk, const std::string& node_directory, Lsn position) {
-  return save_backup_file(disk, node_directory, storage::restore_mark_name, encode_fields(position));
+  DirectoryStore files(disk);
+  return save_backup_file(files, node_directory, storage::restore_mark_name, encode_fields(position));
 }
 
 Status confirm_restore(io::Environment& environment, const std::string& node_directory, ClusterId cluster,

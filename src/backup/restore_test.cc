@@ -244,7 +244,7 @@ void damage_archive(io::Machine& server, Lsn position) {
     while (const std::optional<ArchiveChunk> chunk =
                ArchiveChunk::find(SimulatedFleet::small_options().cluster, unread)) {
       if (chunk->start <= position && position < chunk->end())
-        server.disk().flip_bits(path, chunk->groups.data() - file.data());
+        server.disk().flip_bits(path, chunk->encoded.end() - 1 - Bytes(file).begin());
     }
   }
 }

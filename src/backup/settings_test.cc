@@ -186,7 +186,7 @@ TEST_F(Settings, AStorageNodeCanNeitherSendNorForgeARecordAndANewSecretKeepsIt) 
     machine.run([&] {
       KeeperLink link(machine, fleet().options(0).cluster, fleet().address(1));
       EXPECT_OK(link.call(FleetMessage::settings, {}, io::after(1s)));
-      EXPECT_FALSE(link.call(FleetMessage::settings, log::encode(forged), io::after(1s)).ok());
+      EXPECT_FALSE(link.call(FleetMessage::settings, encode_fields(forged), io::after(1s)).ok());
       SettingsReplica(machine.disk(), SimulatedFleet::node_directory, {}, 0)
           .accept(forged, [](const LogSettings&) {});
     });

@@ -7,7 +7,6 @@
 #include "btree/access/leaf_redo.h"
 #include "btree/access/node.h"
 #include "btree/access/numbered_key.h"
-#include "btree/short_batch.h"
 
 namespace spillway::btree {
 namespace {
@@ -46,7 +45,7 @@ void preload_coming_leaves(std::span<const BatchPlan::Run> runs, std::span<const
 Result<Lsn> BatchWriter::commit(std::span<const Mutation> batch, const Validator* validator) {
   RETURN_IF_ERROR(estimate_redo(batch));
   ShortBatch alone{batch};
-  RETURN_IF_ERROR(try_short_batches(workshop_, merger_, std::array{&alone}, validator));
+  RETURN_IF_ERROR(try_short_batches(workshop_, reshapers_, std::array{&alone}, validator));
   if (alone.end != no_lsn) return alone.end;
   // An attempt is lost only to somebody who has changed a leaf, so one of those who race always gets through.
   Standstill standstill;
@@ -203,7 +202,7 @@ Result<std::optional<Lsn>> BatchWriter::try_to_commit(const Validator* validator
                    validator != nullptr || draw.has_begun() ? group.commit_if(allow) : group.commit());
   for (const Run* run : shrinking) {
     const pool::SharedPage leaf = workshop_.pool.try_shared(run->leaf, need_of(run->mutations));
-    if (leaf) merger_.suggest_if_sparse(*leaf, run->mutations.front());
+    if (leaf) reshapers_.merger.suggest_if_sparse(*leaf, run->mutations.front());
   }
   return std::optional(end);
 }

@@ -10,15 +10,18 @@
 #include "btree/access/leaf_redo.h"
 #include "btree/batch_plan.h"
 #include "btree/forest.h"
-#include "btree/structure/merger.h"
+#include "btree/short_batch.h"
 #include "btree/structure/splitter.h"
 
 namespace spillway::btree {
 
 class BatchWriter {
  public:
-  BatchWriter(Workshop& workshop, Splitter& splitter, Merger& merger, io::Deadline deadline)
-      : workshop_(workshop), merger_(merger), deadline_(deadline), plan_(workshop, splitter, deadline) {}
+  BatchWriter(Workshop& workshop, Splitter& splitter, Reshapers reshapers, io::Deadline deadline)
+      : workshop_(workshop),
+        reshapers_(reshapers),
+        deadline_(deadline),
+        plan_(workshop, splitter, deadline) {}
 
   Result<Lsn> commit(std::span<const Mutation> batch, const Validator* validator);
 
@@ -33,7 +36,7 @@ class BatchWriter {
   Result<std::optional<Lsn>> try_to_commit(const Validator* validator);
 
   Workshop& workshop_;
-  Merger& merger_;
+  const Reshapers reshapers_;
   const io::Deadline deadline_;
   BatchPlan plan_;
   const Mutation* numbered_ = nullptr;

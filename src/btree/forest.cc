@@ -35,11 +35,16 @@ Result<size_t> for_each_edit_of_key(History& history, Lsn position, Lsn version,
 
 struct Forest::Parts {
   Parts(io::Environment& environment, pool::BufferPool& pool, log::Tail& tail, History& history)
-      : history(history), workshop(pool, tail), splitter(workshop), merger(environment, workshop) {}
+      : history(history),
+        workshop(pool, tail),
+        splitter(workshop),
+        early_splitter(environment, workshop, splitter),
+        merger(environment, workshop) {}
 
   History& history;
   Workshop workshop;
   Splitter splitter;
+  EarlySplitter early_splitter;
   Merger merger;
   VerifyProgress verify_progress;
   Latch latch;
@@ -185,16 +190,17 @@ RangeReader Forest::range_reader() { return {parts_->workshop.navigator, parts_-
 Prefetcher& Forest::prefetcher() { return parts_->workshop.prefetcher; }
 
 Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline) {
-  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline).commit(mutations, nullptr);
+  return BatchWriter(parts_->workshop, parts_->splitter, {parts_->early_splitter, parts_->merger}, deadline)
+      .commit(mutations, nullptr);
 }
 
 Result<Lsn> Forest::apply(std::span<const Mutation> mutations, io::Deadline deadline, Validator validator) {
-  return BatchWriter(parts_->workshop, parts_->splitter, parts_->merger, deadline)
+  return BatchWriter(parts_->workshop, parts_->splitter, {parts_->early_splitter, parts_->merger}, deadline)
       .commit(mutations, &validator);
 }
 
 void Forest::try_to_apply(std::span<ShortBatch* const> batches) {
-  CHECK_OK(try_short_batches(parts_->workshop, parts_->merger, batches, nullptr));
+  CHECK_OK(try_short_batches(parts_->workshop, {parts_->early_splitter, parts_->merger}, batches, nullptr));
 }
 
 Status Forest::make_room(std::span<const Mutation> mutations, io::Deadline deadline) {
@@ -218,6 +224,7 @@ page::Generation Forest::generation_of(RootId root) const {
 
 Status Forest::destroy_tree(RootId root, io::Deadline deadline) {
   CHECK(root != first_root);
+  RETURN_IF_ERROR(parts_->early_splitter.forget(root, deadline));
   RETURN_IF_ERROR(parts_->merger.forget(root, deadline));
   parts_->workshop.pool.stop_guarding_tree(root,
                                            /*lives_on=*/false);  // Before another tree can get that root.

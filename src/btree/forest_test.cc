@@ -2,6 +2,7 @@
 
 #include "base/page_reads.h"
 #include "base/testing/status_matchers.h"
+#include "btree/structure/splitter.h"
 #include "btree/testing/test_forest.h"
 #include "io/real/environment.h"
 #include "io/sim/simulation.h"
@@ -105,6 +106,24 @@ TEST(Forest, LargeBatchesInAnyOrderLeaveFullLeavesAndLogEachRowAboutOnce) {
   });
 }
 
+TEST(Forest, SplitsAndMergesLogLittleOfRowsThatRepeatThemselves) {
+  with_forest(256, [](TestForest& forest) {
+    constexpr uint64_t count = 4000;
+    const auto log_for_each_row = [&](const std::optional<std::string>& value) {
+      const Lsn start = forest.tail().end();
+      for (uint64_t i = 0; i < count; ++i)
+        EXPECT_OK(forest.apply(first_root, rows(i * 1777 % count, 1, value)));
+      return (forest.tail().end() - start) / count;
+    };
+    // A row takes 134 bytes in a group of its own, and would take some 100 more in the leaves that move.
+    EXPECT_LT(log_for_each_row(row), 155);
+    const Lsn full = forest.tail().end();
+    EXPECT_LT(log_for_each_row(std::nullopt), 155);
+    EXPECT_EQ(must(forest.read(first_root, full)).size(), count);
+    EXPECT_EQ(must(forest.read(first_root)).size(), 0);
+  });
+}
+
 TEST(Forest, InsertsAmongLoadedKeysSplitLeavesAtAnEvenRate) {
   with_forest(1024, [](TestForest& forest) {
     constexpr uint64_t loaded = 30000;
@@ -182,6 +201,38 @@ TEST(Forest, ASplitWhoseLeafIsMergedAwayMeanwhileTriesAgain) {
       EXPECT_OK(forest->verify(io::no_deadline));
     });
   }
+}
+
+TEST(Forest, ACrowdAtOneFullLeafLeavesTheFramesToOthersWhileTheFirstSplitsIt) {
+  with_forest(256, [](TestForest& forest) {
+    const std::string value(1000, 'v');
+    for (uint64_t i = 0; i < 100; ++i) ASSERT_OK(forest.apply(first_root, rows(i, 1, value)));
+    // The log fills, so that a split has to wait once it has its frames.
+    forest.storage().pause();
+    io::TaskGroup tasks(forest.environment());
+    std::atomic<bool> is_over = false;
+    tasks.spawn([&] {
+      for (uint64_t i = 0; !is_over; ++i)
+        EXPECT_OK(forest.apply(first_root, rows(0, 5, std::string(1000, static_cast<char>('a' + i % 2)))));
+    });
+    ASSERT_OK(io::sleep_for(1ms));
+
+    const Writes new_rows = rows(100, 20, value);
+    std::vector<Mutation> more_than_fit;
+    for (const auto& [key, new_value] : new_rows) more_than_fit.push_back({first_root, key, value});
+    Splitter splitter(forest->workshop());
+    for (int count = 0; count < 100; ++count)
+      tasks.spawn([&] { EXPECT_OK(splitter.make_room(more_than_fit, 0, io::no_deadline)); });
+    ASSERT_OK(io::sleep_for(1ms));
+    EXPECT_EQ(splitter.splits(), 0);
+    EXPECT_OK(forest.pool().reserve_frames(forest.pool().reservable_frames() / 2, io::after(1ms)).status());
+
+    is_over = true;
+    forest.storage().resume();
+    tasks.join();
+    EXPECT_GT(splitter.splits(), 0);
+    EXPECT_OK(forest->verify(io::no_deadline));
+  });
 }
 
 TEST(Forest, ADestructionThatACrashInterruptsCanBeFinished) {

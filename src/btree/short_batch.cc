@@ -145,6 +145,12 @@ class Stages {
     leaves_.clear();
   }
 
+  void suggest_splits(EarlySplitter& splitter) {
+    for (const Run* run : filling_runs_)
+      splitter.suggest(run->leaf, run->mutations.back(), run->change.growth_bytes);
+    filling_runs_.clear();
+  }
+
  private:
   void find_unhinted_leaves(Workshop& workshop) {
     descended_at_ = workshop.tail.end();  // By A2, the descents see every split before it.
@@ -265,6 +271,8 @@ class Stages {
         pool.note_blind_write(*record, *leaf.blind_bytes);
       } else {
         CHECK_OK(page::apply_to_cache(*record, *leaf.page));
+        if (run.mutations.size() == 1 && EarlySplitter::should_split(*leaf.page, run.change.growth_bytes))
+          filling_runs_.push_back(&run);
       }
       if (run.change.shrinks) merger.suggest_if_sparse(*leaf.page, run.mutations.front());
     }
@@ -284,6 +292,7 @@ class Stages {
   std::span<Group> groups_;  // One for each batch.
   std::vector<Run> runs_;    // These two in the order of latching.
   std::vector<Leaf> leaves_;
+  std::vector<const Run*> filling_runs_;
   std::vector<Descent> descents_;  // One for each mutation without a hint.
   Lsn descended_at_ = no_lsn;
   KeyDraw draw_;
@@ -293,7 +302,7 @@ class Stages {
 
 }  // namespace
 
-Status try_short_batches(Workshop& workshop, Merger& merger, std::span<ShortBatch* const> batches,
+Status try_short_batches(Workshop& workshop, Reshapers reshapers, std::span<ShortBatch* const> batches,
                          const Validator* validator) {
   CHECK(batches.size() <= (validator == nullptr ? ShortBatch::max_together : 1));
   const ChargedTo nobody(nullptr);  // Its memory outlives the clients.
@@ -301,8 +310,9 @@ Status try_short_batches(Workshop& workshop, Merger& merger, std::span<ShortBatc
   thread_local Stages stages;
   stages.plan(workshop, batches);
   stages.latch_and_write_redo(workshop.pool);
-  Status allowed = stages.log_and_apply(workshop, merger, batches, validator);
+  Status allowed = stages.log_and_apply(workshop, reshapers.merger, batches, validator);
   stages.release_latches();
+  stages.suggest_splits(reshapers.splitter);
   return allowed;
 }
 

@@ -16,13 +16,20 @@
 #include <span>
 
 #include "btree/forest.h"
+#include "btree/structure/early_splitter.h"
 #include "btree/structure/merger.h"
 
 namespace spillway::btree {
 
+// Those who take suggestions, and follow them in the background.
+struct Reshapers {
+  EarlySplitter& splitter;
+  Merger& merger;
+};
+
 // Sets the end of each batch that it applies. Only the validator can make it fail, and only a batch that is
 // alone may have one, since it would not see the others in the log.
-Status try_short_batches(Workshop& workshop, Merger& merger, std::span<ShortBatch* const> batches,
+Status try_short_batches(Workshop& workshop, Reshapers reshapers, std::span<ShortBatch* const> batches,
                          const Validator* validator);
 
 }  // namespace spillway::btree

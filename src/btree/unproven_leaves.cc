@@ -72,7 +72,10 @@ Result<std::vector<KeyInterval>> find_unproven_leaves(Workshop& workshop, TreeNa
     const Status read = read_stored_page(workshop, id, *page, deadline);
     if (read.is(Code::not_found)) continue;
     RETURN_IF_ERROR(read);
-    if (page->has_failed_a_proof() && page->is_leaf() && tree.is_borne_by(*page))
+    if (!page->is_quarantined()) continue;
+    // After a format that did not apply, only a cache knows whose leaf it is.
+    if (!tree.is_borne_by(*page)) RETURN_IF_ERROR(read_best_copy(workshop, id, *page, deadline));
+    if (page->is_leaf() && tree.is_borne_by(*page))
       found.push_back({std::string(page->fences().lower), std::string(page->fences().upper)});
   }
   std::ranges::sort(found, {}, &KeyInterval::lower);

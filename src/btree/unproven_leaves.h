@@ -1,6 +1,5 @@
-// A cache that still has a quarantined leaf usually has a sound copy of it. That does not hold if the stores
-// have found an update whose result fails its proof (G9 in page.h): either the primary's copy is damaged, or a
-// memory node has made a value that nobody committed.
+// A quarantined leaf is in doubt even while a cache serves it (G9 in page.h). The primary's copy may be damaged,
+// may hold a result that was computed from damage, or may lack a row that was deleted because of it.
 #pragma once
 
 #include <vector>

@@ -9,6 +9,8 @@ target_link_libraries(spillway PRIVATE spillway_cli)
 # The release archive brings its libraries along. Unlike RUNPATH, RPATH also finds what those need.
 set_target_properties(spillway PROPERTIES BUILD_RPATH "$ORIGIN/../lib/spillway")
 target_link_options(spillway PRIVATE LINKER:--disable-new-dtags)
+# A node tells programs apart by it.
+target_link_options(spillway_cli INTERFACE LINKER:--build-id)
 if(SPILLWAY_SANITIZER STREQUAL "")
   target_link_libraries(spillway PRIVATE mimalloc)
 else()

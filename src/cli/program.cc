@@ -7,11 +7,13 @@
 #include <algorithm>
 #include <csignal>
 
+#include "backup/s3/s3.h"
 #include "backup/server/archive_process.h"
+#include "base/release.h"
+#include "cli/commands/bucket_flags.h"
 #include "cli/commands/mistakes.h"
 #include "cli/config_file.h"
 #include "cli/node/wrong_setting.h"
-#include "cluster/node/version.h"
 
 namespace spillway::cli {
 namespace {
@@ -42,7 +44,7 @@ int run_spillway(int argc, char** argv, StartDatabase start_database) {
 
   CLI::App app("Spillway, a transactional database whose buffer pool spills into other machines' memory.",
                "spillway");
-  app.set_version_flag("--version", fmt::format("spillway {}", cluster::version));
+  app.set_version_flag("--version", fmt::format("spillway {}", release_name));
   app.require_subcommand(0, 1);
   app.option_defaults()->take_last();  // The command line comes after a configuration file.
   app.footer(
@@ -59,6 +61,8 @@ int run_spillway(int argc, char** argv, StartDatabase start_database) {
   const std::vector<std::string> given(argv + 1, argv + argc);
   if (const std::string empty = describe_empty_value(given); !empty.empty())
     return complain(empty, exit_bad_usage);
+  if (const std::string secret = describe_secret_among(given); !secret.empty())
+    return complain(secret, exit_bad_usage);
   Result<std::vector<std::string>> arguments = expand_config_file(given);
   if (!arguments.ok()) return complain(arguments.status().message(), exit_bad_usage);
   try {
@@ -73,6 +77,7 @@ int run_spillway(int argc, char** argv, StartDatabase start_database) {
                     exit_bad_usage);
   }
   if (app.get_subcommands().empty()) return complain("which command?\n\n" + app.help(), exit_bad_usage);
+  backup::set_object_storage(nullptr, backup::make_s3_client(backup::S3Settings::from_environment()));
   try {
     const Status status = commands.run_chosen();
     return status.ok() ? 0 : complain(status.message(), exit_failed);

@@ -10,4 +10,3 @@ spillway_library(cluster LINKS spillway_gateway spillway_backup spillway_memory 
                                prometheus-cpp::core
                          TEST_LINKS spillway_io_testing spillway_log_testing spillway_txn_testing)
 target_include_directories(spillway_cluster PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_compile_definitions(spillway_cluster PRIVATE SPILLWAY_VERSION="${PROJECT_VERSION}")

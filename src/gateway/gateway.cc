@@ -101,16 +101,9 @@ struct Gateway::Parts {
     return {};
   }
 
-  // By its clients for each trunk, since it is the primary's workers that must be loaded evenly.
   size_t least_loaded_worker() const {
-    const auto load = [this](size_t worker) {
-      return static_cast<double>(sockets_of_worker[worker]) /
-             static_cast<double>(groups[worker]->trunk_count());
-    };
-    size_t least = 0;
-    for (size_t worker = 1; worker < groups.size(); ++worker)
-      least = load(worker) < load(least) ? worker : least;
-    return least;
+    const auto load = [](const std::atomic<size_t>& sockets) { return sockets.load(); };
+    return std::ranges::min_element(sockets_of_worker, {}, load) - sockets_of_worker.begin();
   }
 
   size_t all_sockets() const {
@@ -259,8 +252,16 @@ void Gateway::report(MetricsVisitor& visitor) const {
                   shared.lost_links.value());
   visitor.counter("gateway_resumptions_total", "Sessions that went on over a new link.",
                   shared.resumptions.value());
+  visitor.counter("gateway_answered_parses_total",
+                  "Statements that the gateway knew, and prepared without a wait.",
+                  shared.answered_parses.value());
   visitor.counter("gateway_batches_total", "Messages with frames that were sent to database nodes.",
                   shared.batches.value());
+  constexpr std::string_view framed = "Bytes of frames on the links to database nodes.";
+  visitor.counter("gateway_link_bytes_total", framed, shared.sent_link_bytes.value(),
+                  {{"direction", "sent"}});
+  visitor.counter("gateway_link_bytes_total", framed, shared.received_link_bytes.value(),
+                  {{"direction", "received"}});
   constexpr std::string_view closed = "Clients that the gateway itself has closed.";
   visitor.counter("gateway_closed_clients_total", closed, shared.lost_clients.value(), {{"request", "none"}});
   visitor.counter("gateway_closed_clients_total", closed, shared.clients_in_doubt.value(),

@@ -117,12 +117,13 @@ TEST(Gateway, WhatAClientSentBeforeItLeftStillRuns) {
   });
 }
 
-TEST(Gateway, ARequestWaitsForCompanyOnlyOnABusyLinkAndOutsideATransaction) {
+TEST(Gateway, ARequestWaitsForCompanyOnlyOnABusyLinkAndUnlessOthersWaitForItsLocks) {
   with_scene([](Scene& scene) {
     scene.simulation.network().set_delay({10us, 10us});
     std::vector<TestClient> clients;
     for (uint32_t id = 0; id < 40; ++id) clients.push_back(scene.log_in(StreamId{id}));
-    scene.a.send({frames::Reply{first, frame('Z', "T")}, frames::Mark{first, login_bytes, "open"}});
+    scene.a.send({frames::Reply{first, frame('Z', "T")}, frames::Mark{first, login_bytes, "open"},
+                  frames::Hurry{first}});
     scene.a.frames();
     const auto arrives_within = [&](TestClient& client, io::Duration time) {
       client.send(pay);
@@ -194,6 +195,11 @@ TEST(Gateway, IdleSessionsAreResumedBitByBitUnlessTheirClientsSpeak) {
     clients[348].send(pay);
     EXPECT_THAT(scene.b.frames(), HasSubstr("Resume(348,"));
     wait(400ms);
+    EXPECT_THAT(scene.b.frames(), testing::Not(HasSubstr("Resume(100,")));
+    for (uint32_t id = 0; id < 300; ++id) {
+      scene.b.send({frames::Resumed{StreamId{id}, login_bytes, 1 * MiB}});
+      if (id % 100 == 99) wait(150ms);
+    }
     EXPECT_THAT(scene.b.frames(), HasSubstr("Resume(347,"));
   });
 }
@@ -251,7 +257,7 @@ TEST(Gateway, HalfAShortReplyIsDroppedButHalfALongOneEndsTheClient) {
   });
 }
 
-TEST(Gateway, ALoginIsBegunAgainOnlyIfItHasHadNoReply) {
+TEST(Gateway, ALoginIsBegunAgainOnlyIfNoRequestCanHaveRun) {
   with_scene([](Scene& scene) {
     TestClient eager = scene.connect();
     eager.send(pgwire::startup_packet() + pay);
@@ -261,10 +267,17 @@ TEST(Gateway, ALoginIsBegunAgainOnlyIfItHasHadNoReply) {
     challenged.send(pgwire::startup_packet());
     scene.a.frames();
     scene.a.send({frames::Reply{second, frame('R', "sasl")}});
+    challenged.send(frame('p', "proof") + pay);
+    TestClient patient = scene.connect();
+    patient.send(pgwire::startup_packet());
+    scene.a.frames();
+    scene.a.send({frames::Reply{StreamId{2}, frame('R', "sasl")}});
+    patient.send(frame('p', "proof"));
     scene.a.frames();
 
     scene.fail_over();
-    EXPECT_EQ(scene.b.frames(), fmt::format("Open(0) Data(0,{})", login_bytes));
+    EXPECT_EQ(scene.b.frames(),
+              fmt::format("Open(0) Data(0,{}) Open(2) Data(2,{})", login_bytes, login_bytes + 10));
     EXPECT_EQ(challenged.replies(), "R E(FATAL 57P03) closed");
   });
 }
@@ -387,6 +400,40 @@ TEST(Gateway, AClientThatDoesNotReadGetsNoMoreCreditAndDelaysNoOther) {
     EXPECT_EQ(other.replies(10ms), "Z(I)");
     EXPECT_EQ(slow.drain().size(), rows * row.size());
     EXPECT_THAT(scene.a.frames(), HasSubstr("Credit(0)"));
+  });
+}
+
+TEST(Gateway, ARequestBehindALongCopyIsKeptThoughItsDataIsNot) {
+  with_scene([](Scene& scene) {
+    TestClient client = scene.log_in(first);
+    std::string copy = query_message("COPY t FROM STDIN");
+    while (copy.size() < 200 * KiB) copy += frame('d', std::string(1000, 'c'));
+    const uint64_t end_of_data = login_bytes + copy.size();
+    const std::string next_copy = query_message("COPY t FROM STDIN") + frame('d', "1");
+    scene.a.send({frames::Credit{first, 1 * MiB}});
+    client.send(copy + frame('c') + pay + next_copy);
+    scene.a.frames();
+    scene.a.send({frames::Reply{first, frame('G')}});
+    wait(10ms);
+    scene.fail_over();
+    EXPECT_THAT(scene.b.frames(), testing::EndsWith(fmt::format(",{},copying)", end_of_data)));
+  });
+}
+
+TEST(Gateway, ACancelRequestForAnotherGatewaysClientFollowsItToTheNewPrimary) {
+  with_scene([](Scene& scene) {
+    std::string packet = scene.log_in().cancel_packet();
+    packet.back() = 1;
+    scene.a.machine().pause();
+    TestClient canceller = scene.connect();
+    canceller.send(packet);
+    wait(10ms);
+    scene.b.lead(Epoch{2});
+    EXPECT_THAT(scene.b.frames(), testing::Not(testing::HasSubstr("Cancel")));
+    EXPECT_EQ(canceller.replies(2s), "silence");
+    EXPECT_EQ(scene.b.frames(), "Cancel(2,100)");
+    scene.b.send({frames::Cancelled{2}});
+    EXPECT_EQ(canceller.replies(), "closed");
   });
 }
 

@@ -1,10 +1,14 @@
 #include "gateway/primary_link.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "io/tasks/priority.h"
+#include "pgwire/trunk/call.h"
+#include "pgwire/trunk/summary.h"
 
 namespace spillway::gateway {
 namespace {
@@ -44,9 +48,26 @@ void PrimaryLink::send(const frames::GatewayFrame& frame) {
 }
 
 // By Little's law, that part of the requests in flight arrives within the same part of their usual latency.
-void PrimaryLink::send_in_company(const frames::Data& request) {
-  add_to_batch(request);
-  if (++current_->gathered_requests >= requests_in_flight_ / batches_in_flight) current_->is_due.wake();
+void PrimaryLink::send(const frames::Data& data, Pace pace) {
+  call_.clear();
+  if (data.bytes.size() <= frames::max_call_bytes) frames::put_call(call_, data.bytes);
+  const bool is_shorter = !call_.empty() && call_.size() < data.bytes.size();
+  is_shorter ? add_to_batch(frames::Call{data.stream, data.received, call_}) : add_to_batch(data);
+  Connection& connection = *current_;
+  if (pace == Pace::at_once && connection.full_batches.empty() && !connection.is_sending &&
+      connection.channel->try_send({.type = frames::batch_message, .payload = connection.batch})) {
+    note_sent(connection.batch);
+    connection.batch.clear();
+    connection.gathered_requests = 0;
+  } else if (pace != Pace::in_company ||
+             ++connection.gathered_requests >= requests_in_flight_ / batches_in_flight) {
+    connection.is_due.wake();
+  }
+}
+
+void PrimaryLink::note_sent(Bytes batch) {
+  shared_.batches.add();
+  shared_.sent_link_bytes.add(batch.size());
 }
 
 void PrimaryLink::add_to_batch(const frames::GatewayFrame& frame) {
@@ -95,8 +116,12 @@ Result<std::unique_ptr<io::Channel>> PrimaryLink::call(const io::Address& node, 
 // It leaves a successor if the node has answered a second call while this connection stayed silent (PL3).
 Status PrimaryLink::converse(const io::Address& node, Connection& connection,
                              std::unique_ptr<io::Channel>& successor) {
-  frames::put_gateway_frame(
-      connection.batch, frames::Hello{.gateway = shared_.id, .index = index_, .name = shared_.options.name});
+  const size_t workers = shared_.options.links_per_worker == 0 ? shared_.environment.worker_count() : 0;
+  frames::put_gateway_frame(connection.batch, frames::Hello{.gateway = shared_.id,
+                                                            .index = index_,
+                                                            .name = shared_.options.name,
+                                                            .workers = static_cast<uint16_t>(workers)});
+  connection.channel->hurry();
   connection.has_frames.wake();
   connection.is_due.wake();
   io::TaskGroup sender(shared_.environment);
@@ -116,16 +141,35 @@ Status PrimaryLink::converse(const io::Address& node, Connection& connection,
   return {};
 }
 
+// It turns each Summary into a Reply.
+bool PrimaryLink::decode_batch(Bytes batch) {
+  received_.clear();
+  expanded_.clear();
+  ends_of_summaries_.clear();
+  for (Decoder in(batch); !in.at_end();) {
+    const std::optional<frames::PrimaryFrame> frame = frames::take_primary_frame(in);
+    if (!frame) return false;
+    received_.push_back(*frame);
+    const auto* const summary = std::get_if<frames::Summary>(&*frame);
+    if (summary == nullptr) continue;
+    if (!frames::expand_summary(summary->summary, expanded_)) return false;
+    ends_of_summaries_.emplace_back(received_.size() - 1, expanded_.size());
+  }
+  size_t begin = 0;
+  for (const auto& [index, end] : ends_of_summaries_) {
+    const frames::StreamId stream = std::get<frames::Summary>(received_[index]).stream;
+    received_[index] = frames::Reply{stream, Bytes(expanded_).substr(begin, end - begin)};
+    begin = end;
+  }
+  return true;
+}
+
 Status PrimaryLink::take_batch(const io::Address& node, Connection& connection, const io::Message& message) {
   const auto malformed = [] { return error(Code::invalid_argument, "it has sent a malformed frame"); };
   if (message.type != frames::batch_message) return malformed();
   connection.last_heard = io::recent_time();
-  received_.clear();
-  for (Decoder batch(message.payload); !batch.at_end();) {  // TF2.
-    std::optional<frames::PrimaryFrame> frame = frames::take_primary_frame(batch);
-    if (!frame) return malformed();
-    received_.push_back(*frame);
-  }
+  shared_.received_link_bytes.add(message.payload.size());
+  if (!decode_batch(message.payload)) return malformed();  // TF2.
   if (received_.empty()) return {};
   if (current_ == &connection) {
     listener_.on_frames(received_);
@@ -166,7 +210,9 @@ void PrimaryLink::drop_current() {
 void PrimaryLink::send_batches(Connection& connection) {
   std::string leaving;
   const auto send_leaving = [&] {
-    if (!leaving.empty()) shared_.batches.add();
+    if (!leaving.empty()) note_sent(leaving);
+    connection.is_sending = true;
+    const absl::Cleanup sent = [&] { connection.is_sending = false; };
     // A standby that hears this may get the lead (N14).
     const bool is_stranded = leaving.empty() && connection.epoch == Epoch{} && shared_.live_trunks == 0 &&
                              shared_.admitted_clients + shared_.held_clients > 0;
@@ -176,9 +222,10 @@ void PrimaryLink::send_batches(Connection& connection) {
                io::no_deadline)
         .ok();
   };
-  do {
+  while (true) {
+    Status woken;
     if (connection.full_batches.empty()) {
-      const Status woken = connection.has_frames.wait(io::recent_time() + frames::heartbeat_interval);
+      woken = connection.has_frames.wait(io::recent_time() + frames::heartbeat_interval);
       if (woken.is(Code::cancelled)) return;
       if (woken.ok()) connection.is_due.wait(io::recent_time() + longest_wait_for_company).ignore();
       io::yield_until_end_of_turn();  // PL4.
@@ -193,7 +240,9 @@ void PrimaryLink::send_batches(Connection& connection) {
       leaving.swap(connection.full_batches.front());
       connection.full_batches.pop_front();
     }
-  } while (send_leaving());
+    const bool has_left_in_a_hurry = leaving.empty() && woken.ok();
+    if (!has_left_in_a_hurry && !send_leaving()) return;
+  }
 }
 
 void PrimaryLink::note_refusal(const io::Address& node, const Status& reason) {

@@ -5,7 +5,8 @@
 //   PL3. Silence alone ends no connection, since a primary that has only paused still has its sessions. It is
 //        replaced once another node leads, or once the same node answers a new call but not the old one.
 //   PL4. All frames of one turn of the worker leave in one write. While many requests are in flight, a new one may
-//        also wait for company, by a small part of the time that its answer will take anyway.
+//        also wait for company, by a small part of the time that its answer will take anyway. One for whose
+//        locks others wait leaves at once.
 #pragma once
 
 #include <deque>
@@ -46,8 +47,9 @@ class PrimaryLink {
   bool is_live() const { return is_connected() && io::now() < current_->last_heard + longest_silence; }
   // Only while it is connected. It never waits, so credits must bound what is sent.
   void send(const frames::GatewayFrame& frame);
-  // The same, for a request whose client holds nothing that others could be waiting for (PL4).
-  void send_in_company(const frames::Data& request);
+  // The same, for a client's bytes (PL4).
+  enum class Pace : uint8_t { in_company, this_turn, at_once };
+  void send(const frames::Data& data, Pace pace);
   void count_request_in_flight(bool begins) { begins ? ++requests_in_flight_ : --requests_in_flight_; }
 
  private:
@@ -58,11 +60,14 @@ class PrimaryLink {
     std::deque<std::string> full_batches;
     std::string batch;
     size_t gathered_requests = 0;
+    bool is_sending = false;  // An earlier batch.
     io::Wakeup has_frames;
     io::Wakeup is_due;
   };
 
   void add_to_batch(const frames::GatewayFrame& frame);
+  void note_sent(Bytes batch);
+  bool decode_batch(Bytes batch);
   void follow(const io::Address& node);
   Result<std::unique_ptr<io::Channel>> call(const io::Address& node, io::Duration patience);
   Status converse(const io::Address& node, Connection& connection, std::unique_ptr<io::Channel>& successor);
@@ -82,6 +87,9 @@ class PrimaryLink {
   size_t requests_in_flight_ = 0;
   io::Signal has_lost_primary_;
   std::vector<frames::PrimaryFrame> received_;
+  std::string expanded_;  // The replies among them that came as summaries.
+  std::vector<std::pair<size_t, size_t>> ends_of_summaries_;  // The frame's index, and the end in there.
+  std::string call_;
   io::TaskGroup tasks_;
 };
 

@@ -26,7 +26,8 @@ class ReplyBuffer {
   // Offsets in the client's stream (TF1).
   uint64_t end() const { return end_; }
   uint64_t released() const { return is_torn() ? end_ : end_ - walker_.torn_bytes(); }
-  uint64_t written() const { return written_; }
+  uint64_t written() const { return written_ - std::min(written_, own_bytes_); }
+  bool is_idle() const { return queue_.empty() && !is_writing_; }
 
   // The client has, or will get, the beginning of a message whose end has not come.
   bool is_torn() const { return walker_.torn_bytes() > longest_held_bytes; }
@@ -36,6 +37,11 @@ class ReplyBuffer {
     walker_.walk(bytes, on_end_of_message);
     queue_.append(bytes);
     end_ += bytes.size();
+  }
+  // Whole messages of the gateway's own making, which have no offsets. Only while it is idle.
+  void append_own(Bytes messages) {
+    queue_.append(messages);
+    own_bytes_ += messages.size();
   }
   // Not if it is torn.
   void drop_unreleased();
@@ -55,6 +61,7 @@ class ReplyBuffer {
   io::ByteQueue queue_;
   uint64_t end_ = 0;
   uint64_t written_ = 0;
+  uint64_t own_bytes_ = 0;
   bool is_writing_ = false;
   bool has_failed_ = false;
   io::TaskGroup writer_;

@@ -3,6 +3,7 @@
 //   RB1. Bytes that have not been sent are never dropped, and the client is not read while there are many.
 //   RB2. Bytes that have been sent draw on a budget that all clients share, beyond a small allowance. If that
 //        is used up they are dropped, and kept_from() says so.
+//   RB3. No primary would take a COPY's data a second time, so that is dropped as it is sent. What follows it is kept.
 #pragma once
 
 #include <cstdint>
@@ -27,19 +28,29 @@ class RequestBuffer {
   bool has_unsent() const { return sent_ < end_; }
   bool has_room() const { return end_ - sent_ < most_unsent_bytes; }
 
+  Bytes ever_sent() const { return bytes_.bytes().substr(0, most_sent_ - kept_from()); }  // Of those kept.
+
   void append(Bytes bytes);
   // The next bytes before `limit`, which count as sent from now on. They last until the next call.
   Bytes take_unsent(uint64_t limit, size_t most_bytes);
-  // Both take an offset from kept_from() to end().
+  // From kept_from() to end().
   void send_again_from(uint64_t offset);
-  void forget_before(uint64_t offset);
-  void forget_sent() { forget_before(sent_); }
+  // All before this offset, at which a message begins, is answered.
+  void note_answer(uint64_t offset);
+  // RB3. The primary has asked for the data of one more COPY.
+  void note_copy() { ++open_copies_; }
+  void forget_copied_data();
 
  private:
+  void forget_before(uint64_t offset);
+
   io::ByteQueue bytes_;
   uint64_t end_ = 0;
   uint64_t sent_ = 0;
   uint64_t most_sent_ = 0;
+  uint64_t next_message_ = 0;  // They are followed only during a COPY.
+  uint64_t copied_ = 0;        // The end of the last CopyData before that.
+  size_t open_copies_ = 0;
   MemoryShare memory_;
 };
 

@@ -11,6 +11,7 @@
 
 #include "base/memory_budget.h"
 #include "base/metrics.h"
+#include "gateway/known_statements.h"
 #include "gateway/options.h"
 #include "io/environment.h"
 #include "io/log_throttle.h"
@@ -62,6 +63,7 @@ struct Shared {
   const Options options;
   const frames::GatewayId id;
   MemoryBudget large_requests;
+  KnownStatements known_statements;
 
   Guarded<std::vector<io::Address>> databases;
   Guarded<std::map<CancelKey, StreamPlace>> cancel_routes;
@@ -79,7 +81,10 @@ struct Shared {
   Counter lost_clients;
   Counter clients_in_doubt;
   Counter lost_links;
+  Counter answered_parses;
   Counter batches;
+  Counter sent_link_bytes;
+  Counter received_link_bytes;
   Counter request_bytes;
   Counter reply_bytes;
 };

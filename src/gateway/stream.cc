@@ -4,11 +4,16 @@
 
 #include "base/check.h"
 #include "io/tls.h"
+#include "pgwire/trunk/known_statement.h"
+#include "pgwire/wire/inbox.h"
 
 namespace spillway::gateway {
 namespace {
 
 constexpr size_t least_read_bytes = 2 * KiB;
+// The next commit records them all, and has room for 3 KiB with its replies (RC2 in pgwire/trunk/recorder.h).
+constexpr size_t most_unheard_adoption_bytes = 1536;
+constexpr size_t most_learned_bytes = 2 * KiB;
 constexpr io::Duration time_between_looks_at_client = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -57,15 +62,67 @@ void Stream::read_requests() {
       note_client_has_left();
       continue;
     }
-    shared_.request_bytes.add(*count);
-    requests_.append({buffer.data(), *count});
-    is_held() && link_.is_connected() ? attach() : send_requests();
+    take_requests({buffer.data(), *count});
     if (*count == buffer.size()) {
       buffer.resize(std::min(2 * buffer.size(), RequestBuffer::most_unsent_bytes));
     } else if (buffer.size() > least_read_bytes && *count < least_read_bytes) {
       buffer = std::vector<char>(least_read_bytes);
     }
   }
+}
+
+void Stream::take_requests(Bytes bytes) {
+  shared_.request_bytes.add(bytes.size());
+  if (!bytes.starts_with('P') || !try_to_answer(bytes)) requests_.append(bytes);
+  is_held() && link_.is_connected() ? attach() : send_requests();
+}
+
+// ST5. Otherwise it may inquire.
+bool Stream::try_to_answer(Bytes request) {
+  if (phase_ != Phase::flowing || !is_ready_ || awaits_answer() || !replies_.is_idle()) return false;
+  const std::optional<Preparation> preparation = Preparation::of(request);
+  if (!preparation) return false;
+  const auto scope = saved_.entries().find(frames::scope_entry);
+  const std::string entry = std::string(frames::parsed_prefix).append(preparation->name);
+  if (scope == saved_.entries().end() || saved_.entries().contains(entry) ||
+      std::ranges::count(adopted_names_, preparation->name) > 0)
+    return false;
+
+  std::string key = KnownStatements::key_of(scope->second, *preparation);
+  const auto [answer, inquires] = shared_.known_statements.look_up(key);
+  if (inquires) {
+    inquiry_ = std::make_unique<Inquiry>(std::move(key), io::now(), requests_.end() + request.size());
+    link_.send(frames::Inquire{place_.stream, inquiry_->request_end});
+  }
+  if (!answer) return false;
+  const std::string adoption = frames::Adoption{preparation->name, answer->token}.encode();
+  if (unheard_adoption_bytes_ + adoption.size() > most_unheard_adoption_bytes) return false;
+  unheard_adoption_bytes_ += adoption.size();
+  adopted_names_.emplace_back(preparation->name);
+  requests_.append(adoption);
+  adopted_ = requests_.end();
+  shared_.answered_parses.add();
+  shared_.reply_bytes.add(answer->replies.size());
+  replies_.append_own(answer->replies);
+  replies_.flush();
+  return true;
+}
+
+void Stream::follow_inquiry(Bytes replies) {
+  inquiry_->replies += replies;
+  if (inquiry_->replies.size() > most_learned_bytes) inquiry_.reset();
+}
+
+// An error, a notice or a report of settings would be for this client alone.
+void Stream::end_inquiry(std::string token) {
+  const std::unique_ptr<Inquiry> inquiry = std::move(inquiry_);
+  if (token.empty() || answered_ != inquiry->request_end || !is_ready_) return;
+  Bytes rest = inquiry->replies;
+  while (const std::optional<pgwire::Message> reply = pgwire::take_message(rest)) {
+    if (Bytes("1tTnZ").find(reply->type) == Bytes::npos) return;
+  }
+  shared_.known_statements.learn(inquiry->key, {std::move(inquiry->replies), std::move(token)},
+                                 inquiry->sent_at);
 }
 
 // The primary would learn that the client has gone only after the bytes that wait here. If its statement waits
@@ -80,17 +137,21 @@ void Stream::send_requests() {
   if (phase_ != Phase::flowing) return;
   const uint64_t limit = replies_.end() == 0 ? client_.startup_packet.size() : request_limit_;  // ST2.
   for (Bytes bytes; !(bytes = requests_.take_unsent(limit, frames::max_data_bytes)).empty();) {
-    const frames::Data data{place_.stream, replies_.released(), bytes};
-    // A driver may hold up a whole thread for a Parse, as pgbench does.
-    const bool may_wait = bookmark_ && !is_in_transaction_ && !is_in_flight_ && bytes.front() != 'P';
+    const PrimaryLink::Pace pace = pace_for(bytes);
     set_in_flight(true);
-    may_wait ? link_.send_in_company(data) : link_.send(data);
+    is_hurried_ = false;
+    link_.send({place_.stream, replies_.released(), bytes}, pace);
   }
-  // No primary would take a COPY's data a second time. But other requests may have been sent behind a short one.
-  if (is_copying_ && requests_.end() - requests_.kept_from() > RequestBuffer::allowance_bytes)
-    requests_.forget_sent();
+  if (is_copying_) requests_.forget_copied_data();
   if (has_client_left_ && !requests_.has_unsent() && !std::exchange(has_sent_close_, true))
     link_.send(frames::Close{place_.stream, /*is_reading=*/true});
+}
+
+// A driver may hold up a whole thread for a Parse, as pgbench does.
+PrimaryLink::Pace Stream::pace_for(Bytes requests) const {
+  using enum PrimaryLink::Pace;
+  if (is_hurried_) return at_once;
+  return bookmark_ && !is_in_flight_ && requests.front() != 'P' ? in_company : this_turn;
 }
 
 // A client that has given up during an outage must not have its payment run afterwards. One that is being served
@@ -108,7 +169,7 @@ void Stream::attach() {
 }
 
 void Stream::open() {
-  CHECK(replies_.end() == 0);  // ST2.
+  CHECK(replies_.end() == challenges_.size());  // ST2.
   const io::Address peer = client_.socket.peer();
   const std::string certificate_hash = io::certificate_hash(client_.socket);
   link_.send(frames::Open{.stream = place_.stream,
@@ -116,11 +177,26 @@ void Stream::open() {
                           .port = peer.port,
                           .is_encrypted = client_.is_encrypted,
                           .certificate_hash = certificate_hash,
-                          .reply_limit = reply_limit_});
+                          .reply_limit = reply_limit_,
+                          .challenges = challenges_});
   requests_.send_again_from(0);
   request_limit_ = frames::first_request_limit;
   set_phase(Phase::flowing);
   send_requests();
+}
+
+// ST2.
+bool Stream::can_log_in_again() const {
+  const auto are_all = [](Bytes messages, char type) {
+    while (messages.starts_with(type) && pgwire::take_message(messages)) {
+    }
+    return messages.empty();
+  };
+  if (replies_.end() == 0) return true;
+  return replies_.end() == challenges_.size() && are_all(challenges_, 'R') && requests_.kept_from() == 0 &&
+         are_all(requests_.ever_sent().substr(
+                     std::min(requests_.ever_sent().size(), client_.startup_packet.size())),
+                 'p');
 }
 
 void Stream::resume() {
@@ -139,7 +215,8 @@ void Stream::resume() {
                             .cancelled = cancelled_,
                             .is_copying = is_copying_,
                             .reply_limit = reply_limit_,
-                            .is_idle = !requests_.has_ever_sent_from(answered_)});
+                            .is_idle = !requests_.has_ever_sent_from(settled()),
+                            .may_wait = !awaits_answer()});
   request_limit_ = 0;
   set_phase(Phase::resuming);
 }
@@ -148,9 +225,10 @@ void Stream::detach() {
   is_known_to_primary_ = false;
   if (has_ended()) return;
   client_.socket.stop_probing();
+  inquiry_.reset();
   if (replies_.is_torn() || has_client_left_) return end(Farewell::session_lost);
   replies_.drop_unreleased();
-  if (!bookmark_ && replies_.end() > 0) return end(Farewell::login_interrupted);
+  if (!bookmark_ && !can_log_in_again()) return end(Farewell::login_interrupted);
   set_phase(Phase::held);
 }
 
@@ -162,12 +240,12 @@ void Stream::note_outage(io::Instant now) {
 
 void Stream::end_between_transactions() {
   is_draining_ = true;
-  if (bookmark_ && !is_in_transaction_ && !requests_.has_ever_sent_from(answered_)) end(Farewell::stopping);
+  if (bookmark_ && !is_in_transaction_ && !requests_.has_ever_sent_from(settled())) end(Farewell::stopping);
 }
 
 void Stream::end(Farewell farewell) {
   if (has_ended()) return;
-  const bool is_in_doubt = key_ && requests_.has_ever_sent_from(answered_);  // ST3.
+  const bool is_in_doubt = key_ && requests_.has_ever_sent_from(settled());  // ST3.
   if (!has_client_left_) (is_in_doubt ? shared_.clients_in_doubt : shared_.lost_clients).add();
   using enum ClientState;
   end_with(spell(farewell, is_in_doubt ? in_doubt : key_ ? logged_in : logging_in));
@@ -187,7 +265,13 @@ void Stream::end_with(Bytes last_message) {
 }
 
 void Stream::take(const frames::Admitted& frame) {
-  if (key_) return;
+  if (key_) {  // A login that was begun again.
+    shared_.cancel_routes.with([&](auto& routes) {
+      routes.erase(*std::exchange(key_, CancelKey{frame.backend_id, frame.secret}));
+      routes[*key_] = place_;
+    });
+    return;
+  }
   if (!shared_.has_room_for_a_client()) {  // Others have logged in since it was accepted.
     shared_.refusals.add();
     return end_with(spell(Farewell::too_many_clients));
@@ -212,10 +296,16 @@ void Stream::take(const frames::Reply& frame) {
   if (replies_.end() + frame.bytes.size() > reply_limit_) return end(Farewell::session_lost);  // ST4.
   shared_.reply_bytes.add(frame.bytes.size());
   waits_since_.reset();
+  unheard_adoption_bytes_ = 0;
+  if (inquiry_) follow_inquiry(frame.bytes);
+  if (!bookmark_ && replies_.end() + frame.bytes.size() <= frames::max_challenge_bytes)
+    challenges_ += frame.bytes;
   replies_.append(frame.bytes, [this](char type, char last_byte) {
+    is_ready_ = type == 'Z' && last_byte == 'I';
     if (type == 'Z') is_in_transaction_ = last_byte != 'I';
     if (type == 'E') cancelled_ = 0;  // One cancel request stops one request at most.
     if (type == 'G' || type == 'H' || type == 'W') is_copying_ = true;
+    if (type == 'G' || type == 'W') requests_.note_copy();
   });
 }
 
@@ -224,8 +314,14 @@ void Stream::take(const frames::Mark& frame) {
     return end(Farewell::session_lost);
   answered_ = frame.answered;
   if (!awaits_answer()) set_in_flight(false);
-  requests_.forget_before(std::max(answered_, requests_.kept_from()));
-  if (!bookmark_) bookmark_ = Bookmark{};
+  if (answered_ >= adopted_ && !adopted_names_.empty()) adopted_names_ = std::vector<std::string>();
+  std::string token = frame.changes.empty() ? std::string() : saved_.take(frames::offer_entry);
+  if (inquiry_ && answered_ >= inquiry_->request_end) end_inquiry(std::move(token));
+  requests_.note_answer(answered_);
+  if (!bookmark_) {
+    bookmark_ = Bookmark{};
+    std::string().swap(challenges_);
+  }
   bookmark_->note = frame.note;
   bookmark_->reply_offset = replies_.end();
   is_copying_ = false;
@@ -247,6 +343,10 @@ void Stream::take(const frames::Probe& frame) {
 
 void Stream::take(const frames::Credit& frame) { request_limit_ = std::max(request_limit_, frame.limit); }
 
+void Stream::take(const frames::Idle& /*frame*/) {
+  link_.send(frames::Data{place_.stream, replies_.released(), {}});
+}
+
 void Stream::settle() {
   if (is_draining_) end_between_transactions();
   if (has_ended()) return;
@@ -260,7 +360,7 @@ void Stream::settle() {
 void Stream::note_progress_of_replies() {
   if (replies_.has_failed()) return end_with({});
   const uint64_t limit = replies_.written() + reply_window_bytes;
-  if (has_ended() || !is_known_to_primary_ || limit - reply_limit_ < reply_window_bytes / 4) return;
+  if (has_ended() || !is_known_to_primary_ || limit < reply_limit_ + reply_window_bytes / 4) return;
   reply_limit_ = limit;
   link_.send(frames::Credit{place_.stream, limit});
 }

@@ -2,13 +2,18 @@
 // to its trunk's worker.
 //   ST1. The client's bytes reach a primary a second time only from where that primary has said, in Resumed. So
 //        the primary alone decides whether a request runs.
-//   ST2. A login is begun again only if the client has had no reply. Until then, only its startup packet is sent.
+//   ST2. A login is begun again only if the client has had nothing but challenges, and no primary more than its
+//        answers to those. Until its first reply, only its startup packet is sent.
 //   ST3. If the gateway ends a connection while a primary may have an unanswered request, it says 08007.
 //   ST4. It holds at most reply_window_bytes of replies.
+//   ST5. It answers a Parse itself only between transactions, when the client has had all earlier replies.
 #pragma once
 
+#include <algorithm>
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "gateway/farewell.h"
 #include "gateway/primary_link.h"
@@ -43,7 +48,7 @@ class Stream {
   bool is_held() const { return phase_ == Phase::held; }
   bool is_resuming() const { return phase_ == Phase::resuming; }
   bool has_ended() const { return phase_ == Phase::ended; }
-  bool awaits_answer() const { return requests_.end() > answered_; }
+  bool awaits_answer() const { return requests_.end() > settled(); }
   // The present connection's primary knows its id, and has not sent Closed.
   bool is_known_to_primary() const { return is_known_to_primary_; }
   bool has_key(CancelKey key) const { return key_ == key; }
@@ -55,7 +60,9 @@ class Stream {
   // While it gets no service. It ends the stream once that has lasted for hold_timeout.
   void note_outage(io::Instant now);
   void note_end_of_outage() { waits_since_.reset(); }
-  void note_cancel_request() { cancelled_ = requests_.end(); }
+  void note_cancel_request() {
+    if (awaits_answer()) cancelled_ = requests_.end();
+  }
   void end_between_transactions();
   void end(Farewell farewell);
 
@@ -66,6 +73,8 @@ class Stream {
   void take(const frames::Closed& frame);
   void take(const frames::Probe& frame);
   void take(const frames::Credit& frame);
+  void take(const frames::Hurry& /*frame*/) { is_hurried_ = true; }
+  void take(const frames::Idle& frame);
   // After a batch of frames.
   void settle();
 
@@ -78,10 +87,26 @@ class Stream {
     uint64_t reply_offset = 0;
   };
 
+  // A request whose answer is to be learned.
+  struct Inquiry {
+    std::string key;
+    io::Instant sent_at;
+    uint64_t request_end = 0;
+    std::string replies = {};
+  };
+
+  // The client waits for no answer to what lies before this offset.
+  uint64_t settled() const { return std::max(answered_, adopted_); }
+  void take_requests(Bytes bytes);
+  bool try_to_answer(Bytes request);
+  void follow_inquiry(Bytes replies);
+  void end_inquiry(std::string token);
   void open();
+  bool can_log_in_again() const;
   void resume();
   void await_credit();
   void send_requests();
+  PrimaryLink::Pace pace_for(Bytes requests) const;
   void note_client_has_left();
   void note_progress_of_replies();
   void end_with(Bytes last_message);
@@ -100,14 +125,21 @@ class Stream {
   bool is_copying_ = false;
   bool is_in_transaction_ = false;
   bool is_draining_ = false;
+  bool is_hurried_ = false;  // Until its next request.
+  bool is_ready_ = false;    // Its last reply was a ReadyForQuery outside a transaction.
 
   RequestBuffer requests_;
   uint64_t request_limit_ = 0;
   uint64_t answered_ = 0;
+  uint64_t adopted_ = 0;               // The end of the last adoption.
+  size_t unheard_adoption_bytes_ = 0;  // Since the primary's last reply.
   uint64_t cancelled_ = 0;
   uint64_t reply_limit_ = 0;
   std::optional<Bookmark> bookmark_;
+  std::string challenges_;  // Its replies before the first Mark, while they are few.
   frames::SavedSession saved_;
+  std::vector<std::string> adopted_names_;  // Of the statements that may not be in there yet.
+  std::unique_ptr<Inquiry> inquiry_;
   std::optional<CancelKey> key_;
   std::optional<io::Instant> waits_since_;
   io::Signal changed_;

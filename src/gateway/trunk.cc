@@ -11,6 +11,9 @@ namespace {
 constexpr io::Duration watch_interval = std::chrono::milliseconds(100);
 // In each interval.
 constexpr size_t idle_resumptions_at_once = 100;
+constexpr size_t clients_in_a_turn = 16;
+// What other gateways take to resume their waiting clients on a new primary.
+constexpr io::Duration usual_time_to_resume = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -22,6 +25,7 @@ Trunk::Trunk(Shared& shared, uint16_t index, std::function<void(const frames::We
       tasks_(shared.environment) {
   ++shared_.trunks;
   tasks_.spawn([this] { keep_watch(); });
+  tasks_.spawn([this] { settle_the_rest(); });
 }
 
 Trunk::~Trunk() {
@@ -68,8 +72,9 @@ void Trunk::serve(const Client& client) {
 
 void Trunk::cancel(CancelKey key, std::optional<frames::StreamId> stream) {
   const io::Deadline deadline = io::after(shared_.options.hold_timeout);
+  if (!stream) return cancel_for_another_gateway(key, deadline);
   const auto own_stream = [&]() -> Stream* {
-    Stream* found = stream ? find(*stream) : nullptr;
+    Stream* found = find(*stream);
     return found != nullptr && found->has_key(key) ? found : nullptr;
   };
   if (Stream* own = own_stream()) own->note_cancel_request();
@@ -77,11 +82,30 @@ void Trunk::cancel(CancelKey key, std::optional<frames::StreamId> stream) {
   const auto can_be_sent = [&] { return own_stream() ? !own_stream()->is_resuming() : link_.is_connected(); };
   if (!changed_.wait_until(deadline, can_be_sent).ok()) return;
   if (own_stream() != nullptr && !own_stream()->is_known_to_primary()) return;  // Its Resume will say so.
+  send_cancel(key, deadline);
+}
+
+// A new primary does not know the session until its own gateway has resumed it.
+void Trunk::cancel_for_another_gateway(CancelKey key, io::Deadline deadline) {
+  while (changed_.wait_until(deadline, [this] { return link_.is_connected(); }).ok()) {
+    if (io::now() >= others_have_resumed_at_) {
+      if (send_cancel(key, deadline)) return;
+    } else if (!io::sleep_until(others_have_resumed_at_).ok()) {
+      return;
+    }
+  }
+}
+
+// False if the connection was lost before the answer.
+bool Trunk::send_cancel(CancelKey key, io::Deadline deadline) {
+  const uint64_t lost_before = lost_connections_;
   const uint64_t tag = ++last_cancel_tag_;
   cancels_.insert(tag);
   link_.send(frames::Cancel{tag, key.first, key.second});
-  changed_.wait_until(deadline, [&] { return !cancels_.contains(tag); }).ignore();  // TK2.
-  cancels_.erase(tag);
+  changed_.wait_until(deadline, [&] { return !cancels_.contains(tag) || lost_connections_ != lost_before; })
+      .ignore();  // TK2.
+  const bool is_unanswered = cancels_.erase(tag) > 0;
+  return !is_unanswered || lost_connections_ == lost_before;
 }
 
 void Trunk::end_streams_between_transactions() {
@@ -89,6 +113,7 @@ void Trunk::end_streams_between_transactions() {
 }
 
 void Trunk::on_connected(const frames::Welcome& welcome) {
+  if (lost_connections_ > 0) others_have_resumed_at_ = io::after(usual_time_to_resume);
   note_liveness();
   attach_held_streams();
   changed_.notify();
@@ -97,10 +122,11 @@ void Trunk::on_connected(const frames::Welcome& welcome) {
 
 // TK3.
 void Trunk::attach_held_streams() {
-  for_each_stream([](Stream& stream) {
+  size_t idle_streams = 0;  // With those that a busy primary has yet to resume.
+  for_each_stream([&](Stream& stream) {
     if (stream.is_held() && stream.awaits_answer()) stream.attach();
+    idle_streams += stream.is_resuming() && !stream.awaits_answer() ? 1 : 0;
   });
-  size_t idle_streams = 0;
   for_each_stream([&](Stream& stream) {
     if (stream.is_held() && ++idle_streams <= idle_resumptions_at_once) stream.attach();
   });
@@ -113,7 +139,7 @@ void Trunk::on_disconnected() {
     if (std::exchange(slots_[id].awaits_closed, false)) free_ids_.push(id);
   }
   for_each_stream([](Stream& stream) { stream.detach(); });
-  cancels_.clear();
+  ++lost_connections_;
   changed_.notify();
 }
 
@@ -136,13 +162,37 @@ void Trunk::on_frames(std::span<const frames::PrimaryFrame> batch) {
     const auto* reply = std::get_if<frames::Reply>(&frame);
     if (const Stream* stream = reply != nullptr ? find(reply->stream) : nullptr) preload_object(*stream);
   }
+  const bool has_backlog = !unsettled_.empty();
   for (const frames::PrimaryFrame& frame : batch) std::visit([this](const auto& one) { route(one); }, frame);
-  for (const uint32_t id : unsettled_) {
-    slots_[id].is_unsettled = false;
-    slots_[id].stream->settle();
+  for (const frames::PrimaryFrame& frame : batch) {
+    if (const auto* hurry = std::get_if<frames::Hurry>(&frame)) settle(raw(hurry->stream));
   }
-  unsettled_.clear();
+  if (!has_backlog) settle_some();
+  if (!unsettled_.empty()) has_unsettled_.wake();
   changed_.notify();
+}
+
+void Trunk::settle(uint32_t id) {
+  if (id < slots_.size() && std::exchange(slots_[id].is_unsettled, false)) slots_[id].stream->settle();
+}
+
+// TK4.
+void Trunk::settle_some() {
+  for (size_t left = clients_in_a_turn; left > 0 && !unsettled_.empty(); --left) {
+    settle(unsettled_.front());
+    unsettled_.pop_front();
+  }
+}
+
+void Trunk::settle_the_rest() {
+  // Unbounded: it waits for work.
+  while (has_unsettled_.wait(io::no_deadline).ok()) {
+    while (!unsettled_.empty()) {
+      io::yield();
+      settle_some();
+    }
+    has_unsettled_.reset();
+  }
 }
 
 void Trunk::keep_watch() {

@@ -5,8 +5,11 @@
 //        statement which its client sends afterwards.
 //   TK3. A new primary gets the sessions of clients that wait at once, and the idle ones bit by bit. So thousands
 //        of those delay no payment.
+//   TK4. It writes to a few clients in each turn of the worker, and first to those for whom others wait. So the next
+//        requests of the first are on their way while the last of a large commit group get their replies.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <queue>
@@ -23,6 +26,7 @@ class Trunk final : private PrimaryLink::Listener {
   // Its clients' tasks must have ended.
   ~Trunk() override;
 
+  uint16_t index() const { return index_; }
   size_t stream_count() const { return stream_count_; }
 
   // Returns when the client has gone, or has been given its last reply.
@@ -45,8 +49,14 @@ class Trunk final : private PrimaryLink::Listener {
   void route(const frames::Cancelled& frame) { cancels_.erase(frame.tag); }
   void route(const frames::Welcome& /*frame*/) {}
   void route(const frames::Refusal& /*frame*/) {}
+  void route(const frames::Summary& /*frame*/) {}  // The link has made a Reply of it.
   void route(const auto& frame);
 
+  void settle(uint32_t id);
+  void settle_some();
+  void settle_the_rest();
+  void cancel_for_another_gateway(CancelKey key, io::Deadline deadline);
+  bool send_cancel(CancelKey key, io::Deadline deadline);
   void keep_watch();
   void attach_held_streams();
   void note_liveness();
@@ -59,12 +69,15 @@ class Trunk final : private PrimaryLink::Listener {
   const std::function<void(const frames::Welcome&)> on_welcome_;
   std::vector<Slot> slots_;
   std::priority_queue<uint32_t, std::vector<uint32_t>, std::greater<>> free_ids_;
-  std::vector<uint32_t> unsettled_;
+  std::deque<uint32_t> unsettled_;
+  io::Wakeup has_unsettled_;
   size_t stream_count_ = 0;
   bool is_live_ = false;
   bool has_held_streams_ = false;  // Although it is connected.
   std::set<uint64_t> cancels_;     // The tags of those that the primary has yet to answer.
   uint64_t last_cancel_tag_ = 0;
+  uint64_t lost_connections_ = 0;
+  io::Instant others_have_resumed_at_{};
   io::Signal changed_;
   PrimaryLink link_;
   io::TaskGroup tasks_;

@@ -16,15 +16,22 @@ void TrunkGroup::grow_to(size_t trunks) {
     trunks_.push_back(std::make_unique<Trunk>(
         shared_, index, [this](const frames::Welcome& welcome) { note_welcome(welcome); }));
   }
-  trunk_count_ = trunks_.size();
 }
 
-// A stream stays on its trunk, and a trunk on one worker of the primary. So each of those must get equally many.
+// A stream stays on its trunk, and a trunk on one worker of the primary. So each of those must get equally many streams.
+Trunk& TrunkGroup::least_loaded_trunk() const {
+  const auto room = [this](const std::unique_ptr<Trunk>& trunk) {
+    const size_t share = placement_ ? placement_->share_of(trunk->index()) : 1;
+    return static_cast<double>(share) / (static_cast<double>(trunk->stream_count()) + 0.5);
+  };
+  return **std::ranges::max_element(trunks_, {}, room);
+}
+
 void TrunkGroup::note_welcome(const frames::Welcome& welcome) {
-  const size_t workers = shared_.environment.worker_count();
-  const size_t theirs = std::max<size_t>(welcome.workers, 1);
-  const size_t all_trunks = (workers + theirs - 1) / theirs * theirs;
-  if (may_grow_) grow_to(all_trunks / workers + (io::worker_index() < all_trunks % workers ? 1 : 0));
+  if (may_grow_) {
+    placement_ = {shared_.environment.worker_count(), std::max<size_t>(welcome.workers, 1)};
+    grow_to(placement_->trunks_of(io::worker_index()));
+  }
   is_sized_ = true;
   sized_.notify();
 }
@@ -38,7 +45,7 @@ void TrunkGroup::serve(const Client& client) {
       return turn_away(shared_, client.socket, spell(Farewell::no_primary));
     sized_.wait(std::min(deadline, io::after(std::chrono::seconds(1)))).ignore();
   }
-  (*std::ranges::min_element(trunks_, {}, &Trunk::stream_count))->serve(client);
+  least_loaded_trunk().serve(client);
 }
 
 void TrunkGroup::cancel(CancelKey key, std::optional<StreamPlace> place) {

@@ -1,11 +1,12 @@
 // TrunkGroup is one worker's share of a gateway: its trunks, and so its clients. No traffic passes between workers.
 #pragma once
 
-#include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "gateway/trunk.h"
+#include "pgwire/trunk/placement.h"
 
 namespace spillway::gateway {
 
@@ -19,20 +20,18 @@ class TrunkGroup {
     return trunk % shared.environment.worker_count();
   }
 
-  // Any thread may ask.
-  size_t trunk_count() const { return trunk_count_; }
-
   void serve(const Client& client);
   // `place` is given if the key belongs to a client of this worker.
   void cancel(CancelKey key, std::optional<StreamPlace> place);
   void end_streams_between_transactions();
 
  private:
+  Trunk& least_loaded_trunk() const;
   void grow_to(size_t trunks);
   void note_welcome(const frames::Welcome& welcome);
 
   Shared& shared_;
-  std::atomic<size_t> trunk_count_ = 0;
+  std::optional<frames::Placement> placement_;  // Nothing if the number of links is given.
   bool may_grow_;
   bool is_sized_;
   io::Signal sized_;

@@ -24,10 +24,15 @@ class AlignedBuffer {
  public:
   AlignedBuffer() = default;
   // Zeroed, and rounded up to whole blocks.
-  explicit AlignedBuffer(size_t size)
-      : data_(static_cast<char*>(std::aligned_alloc(block_size, align_up(size)))), size_(align_up(size)) {
-    CHECK(data_ != nullptr);
+  explicit AlignedBuffer(size_t size) : AlignedBuffer(uninitialized(size)) {
     std::memset(data_.get(), 0, size_);
+  }
+  static AlignedBuffer uninitialized(size_t size) {
+    AlignedBuffer buffer;
+    buffer.size_ = align_up(size);
+    buffer.data_.reset(static_cast<char*>(std::aligned_alloc(block_size, buffer.size_)));
+    CHECK(buffer.data_ != nullptr);
+    return buffer;
   }
   AlignedBuffer(AlignedBuffer&& other) noexcept { *this = std::move(other); }
   AlignedBuffer& operator=(AlignedBuffer&& other) noexcept {

@@ -73,8 +73,8 @@ class Disk {
 
   // It waits for as long as D7 takes, unless the task is cancelled.
   Result<std::unique_ptr<File>> open(const std::string& path, OpenOptions options);
-  // A buffered file without a name, which vanishes when closed or in a crash. Nothing checks its content:
-  // see io/scratch_file.h.
+  // A buffered file without a name, which vanishes when closed or in a crash. Use it through
+  // io/scratch_file.h: nothing checks its content, and if it is encrypted it takes only whole sectors.
   virtual Result<std::unique_ptr<File>> open_temporary(const std::string& directory) = 0;
 
   // Replaces `to` atomically.

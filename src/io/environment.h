@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/release.h"
 #include "base/status.h"
 #include "io/credentials.h"
 #include "io/disk.h"
@@ -29,6 +30,7 @@ class Environment : public WorkerSet {
   virtual Network& network() = 0;
   virtual Disk& disk() = 0;
   virtual const Credentials& credentials() const = 0;
+  NodeVersions& versions() { return versions_; }
 
   // Unpredictable on a real machine, at the price of a system call. Hot paths seed an io::Random.
   virtual uint64_t random() = 0;
@@ -53,6 +55,9 @@ class Environment : public WorkerSet {
     if (!synced.ok()) halt(synced.with_context(fmt::format("syncing {}", what)));
     return synced;
   }
+
+ private:
+  NodeVersions versions_;
 };
 
 }  // namespace spillway::io

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "base/formats.h"
 #include "base/ids.h"
 
 namespace spillway::io {
@@ -17,6 +18,7 @@ namespace {
 
 constexpr std::string_view format_name = "spillway-role-";
 constexpr std::string_view format_and_version = "spillway-role-1";
+static_assert(formats::role_file.version == 1);
 
 Digest derive_key(Bytes secret, std::string_view purpose) {
   return hkdf_sha256("spillway", secret, purpose).front();

@@ -65,6 +65,9 @@ constexpr Grant grant_of(Right right) {
     case Right::carry_clients:
       // By itself this opens nothing. The primary checks the password of each client (R19).
       return {"carry clients to the primary", {gateway}};
+    case Right::follow_upgrades:
+      // By itself this switches nothing. An order counts only with the administrator's signature.
+      return {"pass on an order to upgrade", {database, administrator}};
     case Right::ask_status:
       return {"ask a node how it is", {database, storage, memory, administrator, backup}};
   }
@@ -97,12 +100,16 @@ std::optional<ServiceRule> rule_for(Service service) {
       return {{database, Right::call_database}};
     case Service::backup:
       return {{backup, Right::read_backups}};
+    case Service::backup_in_storage:
+      return {{storage, Right::manage_backups}};
     case Service::witness_in_database:
       return {{database, Right::use_witness}};
     case Service::witness_in_storage:
       return {{storage, Right::read_witness}};
     case Service::read_barrier:
       return {{database, Right::serve_reads}};
+    case Service::master_key:
+      return {{storage, Right::give_orders}};
     case Service::tunnel:
       return {{storage, Right::offer_tunnel}};
     case Service::trunk:
@@ -115,8 +122,22 @@ std::optional<ServiceRule> rule_for(Service service) {
       return {{storage, Right::ask_status}};
     case Service::status_of_memory:
       return {{memory, Right::ask_status}};
+    case Service::upgrade_of_database:
+      return {{database, Right::follow_upgrades}};
+    case Service::upgrade_of_storage:
+      return {{storage, Right::follow_upgrades}};
+    case Service::upgrade_of_backup:
+      return {{backup, Right::follow_upgrades}};
+    case Service::upgrade_of_memory:
+      return {{memory, Right::follow_upgrades}};
   }
   return std::nullopt;
+}
+
+bool outlives_a_release(Service service) {
+  const std::optional<ServiceRule> rule = rule_for(service);
+  return rule && (rule->opened_by == Right::carry_clients || rule->opened_by == Right::ask_status ||
+                  rule->opened_by == Right::follow_upgrades);
 }
 
 bool has_right(Principal principal, Right right) {

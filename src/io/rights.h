@@ -31,6 +31,7 @@ enum class Service : uint16_t {
   transfer_from_memory = 9,
   delivery = 10,
   backup = 12,
+  backup_in_storage = 13,
   status_of_database = 20,
   status_of_storage = 21,
   status_of_memory = 22,
@@ -38,8 +39,13 @@ enum class Service : uint16_t {
   witness_in_storage = 24,
   read_barrier = 25,
   status_of_gateway = 26,
+  master_key = 29,
   tunnel = 30,
   trunk = 40,
+  upgrade_of_database = 50,
+  upgrade_of_storage = 51,
+  upgrade_of_memory = 52,
+  upgrade_of_backup = 53,
 };
 
 // Each service is opened by one right. A kind of request that needs more has a right of its own, which
@@ -66,6 +72,7 @@ enum class Right : uint8_t {
   serve_reads,
   offer_tunnel,
   carry_clients,
+  follow_upgrades,
 };
 
 struct ServiceRule {
@@ -75,6 +82,8 @@ struct ServiceRule {
 
 // None if there is no such service.
 std::optional<ServiceRule> rule_for(Service service);
+// Whether programs of different cluster versions may use it with each other (R20).
+bool outlives_a_release(Service service);
 bool has_right(Principal principal, Right right);
 // Without a principal it succeeds: that is a cluster without a secret.
 Status check_right(std::optional<Principal> principal, Right right);

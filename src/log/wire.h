@@ -15,22 +15,22 @@ inline constexpr io::ChannelLimits channel_limits{.message_bytes = page::max_gro
 // False if the channel is full or has failed.
 template <typename T>
 bool try_send(io::Channel& channel, const T& message, Bytes groups = {}) {
-  return channel.try_send({io::type_of(T::kind), encode(message), groups});
+  return channel.try_send({io::type_of(T::kind), encode_fields(message), groups});
 }
 
 template <typename T>
 Status send(io::Channel& channel, const T& message, io::Deadline deadline) {
-  return channel.send({io::type_of(T::kind), encode(message)}, deadline);
+  return channel.send({io::type_of(T::kind), encode_fields(message)}, deadline);
 }
 
 // The message must be a T. A Refusal becomes an error: a conflict if the histories differ.
 template <typename T>
 Result<T> expect(const io::Message& message) {
-  if (message.type == io::type_of(T::kind)) return decode<T>(message.payload, "log message");
+  if (message.type == io::type_of(T::kind)) return decode_fields<T>(message.payload, "log message");
   if (message.type != io::type_of(Refusal::kind)) {
     return error(Code::invalid_argument, "unexpected log message of type {}", message.type);
   }
-  ASSIGN_OR_RETURN(const Refusal refusal, decode<Refusal>(message.payload, "refusal"));
+  ASSIGN_OR_RETURN(const Refusal refusal, decode_fields<Refusal>(message.payload, "refusal"));
   return error(refusal.is_other_history ? Code::conflict : Code::not_permitted, "{}", refusal.reason);
 }
 

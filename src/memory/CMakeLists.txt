@@ -1,1 +1,1 @@
-spillway_library(memory LINKS spillway_log TEST_LINKS spillway_page_testing)
+spillway_library(memory LINKS spillway_log lz4 TEST_LINKS spillway_page_testing)

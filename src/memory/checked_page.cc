@@ -177,7 +177,13 @@ bool CheckedPage::write_image(std::string& out) const {
 
 bool CheckedPage::write_slice(page::KeySpan keys, std::string& out, Guess guess) {
   const std::optional<Page::Indexes> entries = Inspection(*this, guess).entries_in(keys);
-  return entries && (page_.write_slice_image(keys, *entries, out) || write_whole(out));
+  if (!entries) return false;
+  if (page_.write_slice_image(keys, *entries, out)) return true;
+  // A long value often has a leaf to itself, and fills half of it. All that the image takes has been checked.
+  const bool wants_all_entries = page_.is_leaf() && entries->first == 0 && entries->end == page_.size();
+  if (!wants_all_entries || page_.free_bytes() < page::page_bytes / 8) return write_whole(out);
+  page_.write_image(out);
+  return true;
 }
 
 CheckedPage::Access CheckedPage::Access::of(page::KeySpan slice) {
@@ -212,7 +218,7 @@ bool CheckedPage::preload_slots(Bytes key) const {
   return true;
 }
 
-CheckedPage::Guess CheckedPage::preload_entries(const Access& access) const {
+CheckedPage::Guess CheckedPage::guess_entries(const Access& access, Blocks& touched) const {
   constexpr size_t most_candidates = 6;
   const Page::Indexes candidates = page_.candidates_for(access.key);
   const size_t count = candidates.end - std::min(candidates.first, candidates.end);
@@ -234,13 +240,25 @@ CheckedPage::Guess CheckedPage::preload_entries(const Access& access) const {
     const size_t end = std::min(candidates.first + most_candidates, page_.size());
     for (size_t i = candidates.end; i < end; ++i) blocks |= blocks_of(page_.key(i));
   }
-  for_each_bit(blocks, [this](size_t block) {
+  touched = blocks;
+  return candidates;
+}
+
+void CheckedPage::reach_entries(Blocks touched) const {
+  constexpr size_t blocks_in_4_kib = 32;
+  for (size_t first = 0; first < block_count; first += blocks_in_4_kib) {
+    const auto some = static_cast<uint32_t>(touched >> first);
+    preload_shared(page_.data() + (some == 0 ? 0 : first + std::bit_width(some) - 1) * block_bytes);
+  }
+}
+
+void CheckedPage::preload_entries(Blocks touched) const {
+  for_each_bit(touched, [this](size_t block) {
     preload_shared(&checksums_[place_of_checksum(block)]);
     for (size_t offset = 0; offset < block_bytes; offset += cache_line_bytes) {
       preload_shared(page_.data() + block * block_bytes + offset);
     }
   });
-  return candidates;
 }
 
 CheckedPage::Blocks CheckedPage::blocks_of(Bytes part) const {

@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/latch.h"
+#include "base/preload.h"
 #include "page/page.h"
 #include "page/redo.h"
 
@@ -41,21 +42,31 @@ class alignas(cache_line_bytes) CheckedPage {
 
   // Nothing if the header is damaged.
   std::optional<Lsn> version() const;
+  const page::Page* page_if_intact() const { return is_intact(all_blocks) ? &page_ : nullptr; }
   // These append to `out`. Where there is no such slice, the whole page is given.
   [[nodiscard]] bool write_whole(std::string& out);
   [[nodiscard]] bool write_image(std::string& out) const;
   [[nodiscard]] bool write_slice(page::KeySpan keys, std::string& out, Guess guess = {});
 
+  using Blocks = __uint128_t;  // One bit for each.
+
   // For many operations in step. Each starts loading what the next one reads, and the last what an operation
-  // on that key does. They may be called only in this order, and the last only if the second returned true.
+  // on that key does. They may be called only in this order, and the last two only if preload_slots() returned
+  // true. The processor needs a walk through the page tables for nearly every 4 KiB here. It makes several at
+  // once only if little lies between them, so the functions that begin with "reach" do nothing else.
+  void reach_header() const {
+    preload_shared(page_.data());
+    preload_shared(page_.data() + page::page_bytes - 1);
+  }
   void preload_header() const;
   bool preload_slots(Bytes key) const;
-  Guess preload_entries(const Access& access) const;
+  Guess guess_entries(const Access& access, Blocks& touched) const;
+  void reach_entries(Blocks touched) const;
+  void preload_entries(Blocks touched) const;
 
  private:
   class Inspection;
 
-  using Blocks = __uint128_t;  // One bit for each.
   static constexpr size_t block_count = 128;
   static constexpr size_t block_bytes = page::page_bytes / block_count;
   static constexpr Blocks header_block = 1;

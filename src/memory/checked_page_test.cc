@@ -71,6 +71,27 @@ TEST(CheckedPage, InsertsPatchesErasesAndCompactionsAreNeverTakenForDamage) {
   EXPECT_EQ(copy->version(), leaf.page().lsn());
 }
 
+TEST(CheckedPage, ALeafWhoseEntriesAreAllWantedGoesWithoutItsFreeSpaceAndNeverDamaged) {
+  page::GroupBuilder group;
+  group.begin_format(PageId{9}, {.fences = {"b", "c"}, .generation = page::Generation{5}});
+  for (const char* key : {"b chunk 0", "b chunk 1"}) group.add_entry({key, std::string(3000, key[8])});
+  const auto copy = std::make_unique<CheckedPage>();
+  ASSERT_TRUE(copy->format(*page::RecordReader(group.finish(), Lsn{100}).next()));
+  const page::KeySpan chunks{"b chunk 0", "b chunk 2"};
+  std::string expected, answer;
+  ASSERT_TRUE(copy->write_image(expected) && copy->write_slice(chunks, answer));
+  EXPECT_LT(answer.size(), 6100);
+  EXPECT_EQ(answer, expected);
+
+  const auto damaged = std::make_unique<CheckedPage>();
+  for (size_t offset = 0; offset < sizeof(CheckedPage); ++offset) {
+    *damaged = *copy;
+    reinterpret_cast<char*>(damaged.get())[offset] ^= 1;
+    answer.clear();
+    ASSERT_TRUE(!damaged->write_slice(chunks, answer) || answer == expected) << offset;
+  }
+}
+
 TEST(CheckedPage, ARecordAfterAGapIsRefused) {
   RandomLeaf leaf(1);
   const auto copy = std::make_unique<CheckedPage>();

@@ -24,6 +24,16 @@ constexpr io::Duration calm_that_ends_a_stutter = 500ms;
 constexpr double share_of_a_stutter = 0.15;
 constexpr double share_that_ends_a_stutter = 0.07;
 
+// M1. When all nodes take this long, the primary's link or the machines are busy. Storage and the other pool are then no
+// quicker than a node that takes five times as long, and their whole pages, at 50 times a slice, would fill that link.
+constexpr io::Duration round_trip_of_a_busy_link = 3ms;
+constexpr int multiple_on_a_busy_link = 16;
+
+io::Duration usual_round_trip(io::Duration typical) {
+  const io::Duration queueing = std::max<io::Duration>(typical - round_trip_of_a_busy_link, 0ms);
+  return typical_multiple * typical + multiple_on_a_busy_link * queueing;
+}
+
 }  // namespace
 
 void HealthMonitor::on_reply(io::Duration round_trip) {
@@ -36,7 +46,7 @@ void HealthMonitor::on_reply(io::Duration round_trip) {
 
 void HealthMonitor::judge(io::Instant now, std::optional<io::Instant> oldest_request,
                           io::Duration typical_round_trip, double typical_stalled_share) {
-  const io::Duration usual = typical_multiple * typical_round_trip;
+  const io::Duration usual = usual_round_trip(typical_round_trip);
   is_slow_ = round_trip_ > usual + (is_slow_ ? slow_margin / 2 : slow_margin);
   stalled_share_ *=
       std::max(0.0, 1 - io::to_seconds(now - std::exchange(judged_at_, now)) / memory_of_stalls_s);

@@ -30,6 +30,19 @@ TEST(HealthMonitor, PatienceGrowsWhenAllNodesAreSlowButHasALimit) {
   EXPECT_LT(time_to_suspect(5s), 110ms);
 }
 
+TEST(HealthMonitor, OnABusyLinkANodeThatTakesFiveTimesAsLongAsTheRestIsNotRaced) {
+  const auto is_late = [](io::Duration round_trip, io::Duration typical) {
+    HealthMonitor monitor;
+    for (int i = 0; i < 100; ++i) monitor.on_reply(round_trip);
+    for (const io::Duration wait : {round_trip, round_trip + 5ms})
+      monitor.judge(start + wait, start, typical);
+    return monitor.is_late();
+  };
+  EXPECT_FALSE(is_late(30ms, 6ms));
+  EXPECT_TRUE(is_late(30ms, 3ms));
+  EXPECT_TRUE(is_late(90ms, 6ms));
+}
+
 TEST(HealthMonitor, AStallOfOurOwnIsNotBlamedOnTheNode) {
   HealthMonitor monitor;
   monitor.judge(start + 500ms, start, 200us);

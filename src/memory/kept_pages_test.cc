@@ -108,7 +108,7 @@ TEST_F(KeptPages, AnotherLayoutOrAWildHeaderMeansAnEmptyStart) {
 TEST_F(KeptPages, TheLayoutIsThatOfItsVersion) {
   ASSERT_OK(restart());
   ASSERT_EQ(park(7, 100), Outcome::done);
-  EXPECT_EQ(crc32c({data_, SegmentLayout(capacity).bytes}), 2220371570U);
+  EXPECT_EQ(crc32c({data_, SegmentLayout(capacity).bytes}), 479467786U);
   EXPECT_EQ(raw(segment_key(ClusterId{1}, "memory-0")), -1628070074);
 }
 

@@ -145,7 +145,7 @@ Status Link::greet(io::Channel& channel, io::Deadline deadline) {
   const Hello hello{.epoch = context_.epoch};
   std::string lineage;
   Encoder out(lineage);
-  log::encoding::write(out, context_.lineage);
+  write_field(out, context_.lineage);
   const MessageKind kind = context_.tenure == Tenure::guest ? MessageKind::guest_hello : MessageKind::hello;
   RETURN_IF_ERROR(channel.send({io::type_of(kind), bytes_of(hello), lineage}, deadline));
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));

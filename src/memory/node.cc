@@ -45,7 +45,7 @@ Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const No
 Node::Node(io::Environment& environment, const NodeOptions& options, std::shared_ptr<Segment> segment,
            std::unique_ptr<io::ChannelServer> server)
     : service_(Incarnation{environment.random()}, options.capacity_bytes / page::page_bytes,
-               std::move(segment)),
+               std::move(segment), options.compression),
       sender_(environment, options.cluster,
               [this](auto pages, io::Deadline, auto& images) { return read_images(pages, images); }),
       server_(std::move(server)),
@@ -77,7 +77,7 @@ Result<Node::Primary> Node::greet(io::Channel& channel) {
                    read_greeting<Hello>(message, is_guest ? MessageKind::guest_hello : MessageKind::hello));
   log::Lineage lineage;
   Decoder attached(message.attachment);
-  if (!attached.at_end()) log::encoding::read(attached, lineage);
+  if (!attached.at_end()) read_field(attached, lineage);
   RETURN_IF_ERROR(attached.finish("lineage of a primary"));
   const std::lock_guard lock(latch_);
   if (is_guest) {

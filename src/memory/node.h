@@ -19,6 +19,7 @@ struct NodeOptions {
   uint64_t capacity_bytes = 0;
   // Gives the memory for its pages, with whatever an earlier node has left there. Without it they are private.
   std::function<std::shared_ptr<Segment>(size_t bytes)> open_segment;
+  Compression compression = Compression::when_full;
 };
 
 class Node {

@@ -6,27 +6,27 @@
 
 namespace spillway::memory {
 
-void Probation::add(size_t slot) {
-  CHECK(!is_on_probation_[slot]);
-  is_on_probation_[slot] = true;
-  created_as_[slot] = ++creations_;
+void Probation::add(size_t place, uint32_t created_as) {
+  CHECK(!is_on_probation_[place]);
+  is_on_probation_[place] = true;
+  created_as_[place] = created_as;
   ++size_;
 }
 
-void Probation::remove(size_t slot) {
-  if (!is_on_probation_[slot]) return;
-  is_on_probation_[slot] = false;
+std::optional<uint32_t> Probation::remove(size_t place) {
+  if (!is_on_probation_[place]) return std::nullopt;
+  is_on_probation_[place] = false;
   --size_;
+  return created_as_[place];
 }
 
 // A new page takes the victim's slot, just behind the hand, so they leave roughly in the order of their
 // coming.
-std::optional<size_t> Probation::choose_victim() {
-  const size_t slots = is_on_probation_.size();
-  if (size_ <= slots / 8) return std::nullopt;  // NP2.
-  while (true) {                                // Fewer than that are young (NP1).
-    const size_t slot = std::exchange(hand_, hand_ + 1 == slots ? 0 : hand_ + 1);
-    if (is_on_probation_[slot] && !is_young(slot)) return slot;
+std::optional<size_t> Probation::choose_victim(absl::FunctionRef<size_t(size_t)> next_after) {
+  if (!exceeds_its_share()) return std::nullopt;
+  while (true) {  // Fewer than that are young (NP1).
+    const size_t place = std::exchange(hand_, next_after(hand_));
+    if (is_ripe(place)) return place;
   }
 }
 

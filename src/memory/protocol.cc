@@ -36,8 +36,8 @@
 //   5 drop   nothing                                         gives up its copy
 //   6 await  a ticket (8), the old holder (2), six zeros     will take the page from another node, unless it
 //                                                            has version already
-//   7 list   nothing; the page id is the number of a slot    gives the id (8) and version (8) of the page in
-//                                                            each of the next 512 slots that is in use
+//   7 list   nothing; the page id is the number of a slot    gives the id (8) and version (8) of each page
+//                                                            in the next 128 slots
 //
 // The outcomes are 1 done, 2 absent, 3 another version, 4 damaged, and 5 awaited, whose copy is the old
 // holder. A copy that fails its checksums, or that has missed a record, is answered as damaged and given up.
@@ -47,7 +47,8 @@
 //
 // A copy of 16,384 bytes is a sealed page. A shorter one is the image of a slice. The node gives the whole
 // page when a slice was not asked for, when the page is not a leaf, when none of the keys lies inside its
-// fences, or when the slice would be no smaller. A slice of just the version and the keys that were asked for
+// fences, or when the slice would be no smaller. If that is since the keys take in all entries of a leaf, which is
+// not nearly full, it comes as an image too. A slice of just the version and the keys that were asked for
 // is abridged: the checksum of its whole image (4), a two, its absent bytes (2), its root (4) and its entries.
 //
 // A message of another type, size or version, or a request that does not parse, gets a refusal. None of that

@@ -48,9 +48,9 @@ struct Hello {
 
 struct Occupancy {
   uint64_t held_pages = 0;
-  uint64_t capacity_pages = 0;
-  uint64_t touched_slots = 0;  // A list of the slots below this one names every page.
-  uint64_t is_leaving = 0;     // It is about to stop, and would like its pages moved to the other nodes.
+  uint64_t capacity_pages = 0;  // An estimate, once it compresses.
+  uint64_t touched_slots = 0;   // A list of the slots below this one names every page that stays in its slot.
+  uint64_t is_leaving = 0;      // It is about to stop, and would like its pages moved to the other nodes.
 };
 
 struct Welcome {
@@ -67,7 +67,7 @@ enum class Action : uint8_t {
   apply,      // The body is a redo record, whose LSN is `version`.
   drop,       // Unless the copy is newer than `version`.
   await,      // The body is an Announcement. Another node will deliver the page, unless `version` is here.
-  list,       // `page` is the number of a slot. The copy is a ListedPage for each one in use from there on.
+  list,       // `page` is the number of a slot. The copy is a ListedPage for each page from there on.
 };
 
 struct Announcement {
@@ -77,7 +77,7 @@ struct Announcement {
   std::array<uint16_t, 3> reserved{};
 };
 
-inline constexpr size_t slots_per_list = 512;
+inline constexpr size_t slots_per_list = 128;  // Each may have eight pages.
 
 struct ListedPage {
   PageId id;

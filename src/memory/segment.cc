@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/shm.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,6 +25,10 @@ Status segment_error(SegmentKey key, std::string_view problem) {
 
 Status failed_call(SegmentKey key, std::string_view verb) {
   return segment_error(key, fmt::format("cannot be {}: {}", verb, std::generic_category().message(errno)));
+}
+
+Status cannot_share() {
+  return error(Code::unavailable, "cannot use shared memory: {}", std::generic_category().message(errno));
 }
 
 struct FoundSegment {
@@ -55,10 +60,26 @@ SegmentKey segment_key(ClusterId cluster, std::string_view node_name) {
 Segment::Segment(size_t bytes)
     : private_memory_(std::in_place, bytes, Growth::gradual), data_(private_memory_->data()), bytes_(bytes) {}
 
-Result<std::shared_ptr<Segment>> Segment::attach_kept(SegmentKey key, size_t bytes) {
+Result<std::shared_ptr<Segment>> Segment::make_inheritable(size_t bytes) {
+  io::Descriptor file(memfd_create("spillway-pages", MFD_CLOEXEC));
+  if (!file.is_valid() || ftruncate(file.number(), static_cast<off_t>(bytes)) != 0) return cannot_share();
+  return inherit(std::move(file));
+}
+
+Result<std::shared_ptr<Segment>> Segment::inherit(io::Descriptor file) {
+  struct stat facts{};
+  if (fstat(file.number(), &facts) != 0) return cannot_share();
+  const auto bytes = static_cast<size_t>(facts.st_size);
+  void* const mapped = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.number(), 0);
+  if (mapped == MAP_FAILED) return cannot_share();
+  madvise(mapped, bytes, MADV_NOHUGEPAGE);  // See Growth::gradual.
+  return std::shared_ptr<Segment>(new Segment(static_cast<char*>(mapped), bytes, std::move(file)));
+}
+
+Result<std::shared_ptr<Segment>> Segment::attach_kept(SegmentKey key, size_t bytes, bool is_heir) {
   ASSIGN_OR_RETURN(const std::optional<FoundSegment> old, find_own_segment(key));
   const bool fits = old && old->bytes == bytes;
-  if (old && !fits && old->attachments == 0) RETURN_IF_ERROR(remove_kept(key));
+  if (old && !fits && (old->attachments == 0 || is_heir)) RETURN_IF_ERROR(remove_kept(key));
   const int id = fits ? old->id : shmget(raw(key), bytes, IPC_CREAT | IPC_EXCL | SHM_NORESERVE | owner_only);
   if (id < 0) return failed_call(key, "made");
   void* const attached = shmat(id, nullptr, 0);
@@ -66,7 +87,7 @@ Result<std::shared_ptr<Segment>> Segment::attach_kept(SegmentKey key, size_t byt
   std::shared_ptr<Segment> segment(new Segment(static_cast<char*>(attached), bytes));
   // SG2. Only now, or two that start together would each find it unused.
   ASSIGN_OR_RETURN(const std::optional<FoundSegment> ours, find_own_segment(key));
-  if (!ours || ours->id != id || ours->attachments != 1)
+  if (!ours || ours->id != id || (ours->attachments != 1 && !is_heir))
     return segment_error(key, "is in use by another process");
   madvise(attached, bytes, MADV_NOHUGEPAGE);  // See Growth::gradual.
   return segment;
@@ -78,7 +99,11 @@ Status Segment::remove_kept(SegmentKey key) {
 }
 
 Segment::~Segment() {
-  if (!private_memory_) shmdt(data_);
+  if (file_.is_valid()) {
+    munmap(data_, bytes_);
+  } else if (!private_memory_) {
+    shmdt(data_);
+  }
 }
 
 void Segment::release(size_t offset, size_t end) {

@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/lazy_memory.h"
 #include "base/status.h"
+#include "io/real/descriptor.h"
 
 namespace spillway::memory {
 
@@ -23,8 +24,12 @@ class Segment {
  public:
   // It goes with the process.
   explicit Segment(size_t bytes);
-  // Makes it unless it is there. One of another size is replaced.
-  static Result<std::shared_ptr<Segment>> attach_kept(SegmentKey key, size_t bytes);
+  // It goes with the process too, but a program that replaces this one can have it, by its descriptor.
+  static Result<std::shared_ptr<Segment>> make_inheritable(size_t bytes);
+  static Result<std::shared_ptr<Segment>> inherit(io::Descriptor file);
+  // Makes it unless it is there. One of another size is replaced. An heir is a later program of the node that had it,
+  // whose last one has stopped but may not be detached yet.
+  static Result<std::shared_ptr<Segment>> attach_kept(SegmentKey key, size_t bytes, bool is_heir = false);
   // It succeeds if there is none. A process that has the segment goes on using it until it ends.
   static Status remove_kept(SegmentKey key);
 
@@ -34,13 +39,16 @@ class Segment {
 
   char* data() const { return data_; }
   size_t size() const { return bytes_; }
+  int descriptor() const { return file_.number(); }  // Negative unless it is inheritable.
   // As LazyMemory::release().
   void release(size_t offset, size_t end);
 
  private:
-  Segment(char* attached, size_t bytes) : data_(attached), bytes_(bytes) {}
+  Segment(char* shared, size_t bytes, io::Descriptor file = io::Descriptor(-1))
+      : file_(std::move(file)), data_(shared), bytes_(bytes) {}
 
   std::optional<LazyMemory> private_memory_;
+  const io::Descriptor file_{-1};
   char* const data_;
   const size_t bytes_;
 };

@@ -9,7 +9,11 @@
 namespace spillway::memory {
 namespace {
 
-constexpr size_t operations_at_once = 16;
+constexpr size_t operations_at_once = 32;
+// A processor has only a few dozen loads under way, and may drop a preload that finds no place among them.
+// So each is asked for only this many operations before its use (journal/many-in-flight.md).
+constexpr size_t lead_of_headers_and_slots = 4;
+constexpr size_t lead_of_entries = 2;
 
 using Access = CheckedPage::Access;
 
@@ -29,11 +33,27 @@ std::optional<Access> access_of(const Operation& operation) {
 
 Outcome done_if(bool succeeded) { return succeeded ? Outcome::done : Outcome::damaged; }
 
-Outcome fetch(CheckedPage& copy, const Operation& operation, CheckedPage::Guess guess, std::string& copies) {
+// These give both kinds of copy one interface. Only a whole page has a use for the guess.
+bool write_slice(CheckedPage& copy, page::KeySpan keys, CheckedPage::Guess guess, std::string& out) {
+  return copy.write_slice(keys, out, guess);
+}
+bool write_slice(CompressedLeaf& copy, page::KeySpan keys, CheckedPage::Guess, std::string& out) {
+  return copy.write_slice(keys, out);
+}
+bool change(PageCache&, CheckedPage& copy, const page::Record& record, CheckedPage::Guess guess) {
+  return copy.apply(record, guess);
+}
+bool change(PageCache& cache, CompressedLeaf& copy, const page::Record& record, CheckedPage::Guess) {
+  if (!copy.apply(record)) return false;
+  cache.store_changed(record.page);
+  return true;
+}
+
+Outcome fetch(auto& copy, const Operation& operation, CheckedPage::Guess guess, std::string& copies) {
   const std::optional<page::KeySpan> keys = read_keys(operation.body);
   if (!keys) return done_if(copy.write_whole(copies));
   const size_t start = copies.size();
-  if (!copy.write_slice(*keys, copies, guess)) return Outcome::damaged;
+  if (!write_slice(copy, *keys, guess, copies)) return Outcome::damaged;
   abridge_slice(operation, copies, start);
   return Outcome::done;
 }
@@ -92,9 +112,13 @@ Status Service::serve_guest(Bytes request, Reply& reply, log::TimelineId timelin
     return error(Code::not_permitted, "a guest may only fetch");
   answer_all(reply, [&](const Operation& operation, Guess guess) {
     const PageCache::InHand in_hand(cache_, operation.page);  // A fetch may seal it.
-    CheckedPage* const copy = timeline == point_.timeline ? cache_.peek(operation.page) : nullptr;  // S6.
-    return copy != nullptr && copy->version() ? fetch(*copy, operation, guess, reply.copies)
-                                              : Outcome::absent;
+    const auto fetch_from = [&](auto* copy) {
+      return copy != nullptr && copy->version() ? fetch(*copy, operation, guess, reply.copies)
+                                                : Outcome::absent;
+    };
+    if (timeline != point_.timeline) return Outcome::absent;  // S6.
+    CheckedPage* const whole = cache_.peek(operation.page);
+    return whole != nullptr ? fetch_from(whole) : fetch_from(cache_.peek_compressed(operation.page));
   });
   return {};
 }
@@ -107,11 +131,17 @@ void Service::answer_all(Reply& reply, Perform perform_one) {
   for (size_t first = 0; first < operations_.size(); first += operations_at_once) {
     const auto some =
         std::span(operations_).subspan(first, std::min(operations_at_once, operations_.size() - first));
-    std::array<Guess, operations_at_once> guesses;
-    prefetch(some, guesses);
-    for (const Operation& operation : some) {
+    std::array<Forecast, operations_at_once> forecasts;
+    prefetch(some, forecasts);
+    const auto preload_entries = [&](size_t i) {
+      if (i < some.size() && forecasts[i].copy != nullptr)
+        forecasts[i].copy->preload_entries(forecasts[i].touched);
+    };
+    for (size_t i = 0; i < lead_of_entries; ++i) preload_entries(i);
+    for (size_t i = 0; i < some.size(); ++i) {
+      preload_entries(i + lead_of_entries);
       const size_t copies_before = reply.copies.size();
-      const Outcome outcome = perform_one(operation, guesses[&operation - some.data()]);
+      const Outcome outcome = perform_one(some[i], forecasts[i].guess);
       ++(outcome == Outcome::done ? operations_done_ : operations_refused_);
       const auto copy_size = static_cast<uint16_t>(reply.copies.size() - copies_before);
       Encoder(reply.payload).put(Answer{.outcome = outcome, .copy_size = copy_size});
@@ -135,24 +165,47 @@ Status Service::decode(Bytes request) {
 }
 
 // Every page is cold, so an operation by itself would spend most of its time waiting for memory.
-void Service::prefetch(std::span<const Operation> operations, std::span<Guess> guesses) const {
-  std::array<const CheckedPage*, operations_at_once> copies{};
-  for (size_t i = 0; i < operations.size(); ++i) copies[i] = cache_.prefetch_page(operations[i].page);
-  std::array<std::optional<Access>, operations_at_once> accesses;
-  for (size_t i = 0; i < operations.size(); ++i) accesses[i] = access_of(operations[i]);
-  for (size_t i = 0; i < operations.size(); ++i) {
-    if (!accesses[i] || (copies[i] != nullptr && !copies[i]->preload_slots(accesses[i]->key)))
-      copies[i] = nullptr;
+void Service::prefetch(std::span<const Operation> operations, std::span<Forecast> forecasts) const {
+  const size_t count = operations.size();
+  for (size_t i = 0; i < count; ++i) forecasts[i].copy = cache_.prefetch_page(operations[i].page);
+  for (const Forecast& forecast : forecasts.first(count)) {
+    if (forecast.copy != nullptr) forecast.copy->reach_header();
   }
-  for (size_t i = 0; i < operations.size(); ++i) {
-    if (copies[i] != nullptr) guesses[i] = copies[i]->preload_entries(*accesses[i]);
+  std::array<std::optional<Access>, operations_at_once> accesses;
+  for (size_t step = 0; step < count + 2 * lead_of_headers_and_slots; ++step) {
+    const auto has_copy = [&](size_t i) {
+      return i < count && forecasts[i].copy != nullptr;
+    };  // Also if i has wrapped.
+    if (has_copy(step)) {
+      forecasts[step].copy->preload_header();
+      accesses[step] = access_of(operations[step]);
+    }
+    if (const size_t i = step - lead_of_headers_and_slots;
+        has_copy(i) && !(accesses[i] && forecasts[i].copy->preload_slots(accesses[i]->key))) {
+      forecasts[i].copy = nullptr;
+    }
+    if (const size_t i = step - 2 * lead_of_headers_and_slots; has_copy(i))
+      forecasts[i].guess = forecasts[i].copy->guess_entries(*accesses[i], forecasts[i].touched);
+  }
+  for (const Forecast& forecast : forecasts.first(count)) {
+    if (forecast.copy != nullptr) forecast.copy->reach_entries(forecast.touched);
   }
 }
 
 Outcome Service::perform(const Operation& operation, Guess guess, std::string& copies) {
   if (operation.action == Action::list) return list(operation, copies);
-  CheckedPage* const copy = operation.is_for_scan ? cache_.peek(operation.page) : cache_.find(operation.page);
-  if (copy == nullptr) return perform_without_copy(operation, copies);
+  const PageId id = operation.page;
+  const bool is_use = !operation.is_for_scan;
+  CheckedPage* whole = is_use ? cache_.find(id) : cache_.peek(id);
+  if (whole == nullptr && is_use) whole = cache_.expand_if_hot(id, operation.action == Action::fetch);
+  if (whole != nullptr) return perform_on(whole, operation, guess, copies);
+  CompressedLeaf* const compressed = is_use ? cache_.find_compressed(id) : cache_.peek_compressed(id);
+  return compressed != nullptr ? perform_on(compressed, operation, guess, copies)
+                               : perform_without_copy(operation, copies);
+}
+
+template <typename Copy>
+Outcome Service::perform_on(Copy* copy, const Operation& operation, Guess guess, std::string& copies) {
   const std::optional<Lsn> held = copy->version();
   if (!held) return Outcome::damaged;
 
@@ -170,7 +223,7 @@ Outcome Service::perform(const Operation& operation, Guess guess, std::string& c
       // A store may be ahead of the forwarded redo, and so may the copy that it has delivered.
       return *held >= operation.version ? Outcome::other_version : apply(copy, operation, guess);
     case Action::park:
-      return *held > operation.version ? Outcome::other_version : done_if(copy->assign(operation.body));
+      return *held > operation.version ? Outcome::other_version : park(operation);
     case Action::drop:
       if (*held > operation.version) return Outcome::other_version;
       cache_.erase(operation.page);
@@ -195,15 +248,19 @@ Outcome Service::perform_without_copy(const Operation& operation, std::string& c
     case Action::await:
       return await(operation);
     case Action::apply:
-      if (announced == nullptr) return apply(nullptr, operation, Guess());
+      if (announced == nullptr) return apply<CheckedPage>(nullptr, operation, Guess());
       return awaited_.keep_redo(operation) ? Outcome::done : Outcome::absent;
     case Action::park:
       awaited_.erase(operation.page);
-      return done_if(cache_.find_or_insert(operation.page).assign(operation.body));
+      return park(operation);
     case Action::list:
       break;
   }
   UNREACHABLE();
+}
+
+Outcome Service::park(const Operation& operation) {
+  return done_if(cache_.find_or_insert(operation.page).assign(operation.body));
 }
 
 Outcome Service::await(const Operation& operation) {
@@ -214,8 +271,8 @@ Outcome Service::await(const Operation& operation) {
 }
 
 Outcome Service::list(const Operation& operation, std::string& copies) const {
-  cache_.visit_slots(raw(operation.page), slots_per_list, [&](PageId id, const CheckedPage& copy) {
-    Encoder(copies).put(ListedPage{id, copy.version().value_or(no_lsn)});
+  cache_.visit_slots(raw(operation.page), slots_per_list, [&](PageId id, std::optional<Lsn> version) {
+    Encoder(copies).put(ListedPage{id, version.value_or(no_lsn)});
   });
   return Outcome::done;
 }
@@ -225,7 +282,7 @@ void Service::take_delivery(page::Ticket ticket, Bytes image) {
   const std::optional<std::string> kept_redo = awaited_.take(id, ticket);
   ++(kept_redo ? deliveries_taken_ : deliveries_ignored_);
   if (!kept_redo) return;
-  CHECK(cache_.find(id) == nullptr);  // S5.
+  CHECK(!cache_.holds(id));  // S5.
   const PageCache::InHand in_hand(cache_, id);
   if (CheckedPage& copy = cache_.find_or_insert(id); copy.assign_image(id, image)) {
     note_version(copy.version().value_or(no_lsn));
@@ -240,25 +297,32 @@ void Service::take_delivery(page::Ticket ticket, Bytes image) {
 }
 
 bool Service::write_image(PageId id, std::string& out) {
-  const CheckedPage* const copy = cache_.find(id);
   out.reserve(page::page_bytes);
-  return copy != nullptr && copy->write_image(out);
+  if (const CheckedPage* const whole = cache_.find(id)) return whole->write_image(out);
+  CompressedLeaf* const compressed = cache_.find_compressed(id);
+  return compressed != nullptr && compressed->version() && compressed->write_image(out);
 }
 
-Outcome Service::apply(CheckedPage* copy, const Operation& operation, Guess guess) {
+template <typename Copy>
+Outcome Service::apply(Copy* copy, const Operation& operation, Guess guess) {
   Decoder in(operation.body);
   const std::optional<page::Record> record = page::read_record(in, operation.version);
   if (!record || record->page != operation.page) return Outcome::damaged;
   if (page::replaces_page(record->kind)) {
     return done_if(cache_.find_or_create(operation.page).format(*record));
   }
-  return copy != nullptr ? done_if(copy->apply(*record, guess)) : Outcome::absent;
+  return copy != nullptr ? done_if(change(cache_, *copy, *record, guess)) : Outcome::absent;
 }
 
 void Service::report(MetricsVisitor& visitor) const {
   const auto bytes_in = [](size_t pages) { return static_cast<double>(pages * page::page_bytes); };
-  visitor.gauge("memory_held_bytes", "Pages that this memory node holds", bytes_in(cache_.size()));
-  visitor.gauge("memory_capacity_bytes", "The most that it may hold", bytes_in(cache_.capacity()));
+  visitor.gauge("memory_held_bytes", "Memory in which this node holds pages", bytes_in(cache_.used_slots()));
+  visitor.gauge("memory_pages", "Pages that it holds",
+                static_cast<double>(cache_.size() - cache_.compressed_pages()), {{"form", "whole"}});
+  visitor.gauge("memory_pages", "Pages that it holds", static_cast<double>(cache_.compressed_pages()),
+                {{"form", "compressed"}});
+  visitor.gauge("memory_capacity_bytes", "The most memory that it may use for them",
+                bytes_in(cache_.capacity()));
   visitor.gauge("memory_epoch", "The newest primary that it has met",
                 static_cast<double>(raw(newest_epoch_)));
   visitor.counter("memory_evictions_total", "Cold pages given up for lack of room", cache_.evictions());

@@ -30,10 +30,11 @@ struct Reply {
 
 class Service {
  public:
-  Service(Incarnation incarnation, size_t capacity_pages, std::shared_ptr<Segment> segment = nullptr)
+  Service(Incarnation incarnation, size_t capacity_pages, std::shared_ptr<Segment> segment = nullptr,
+          Compression compression = Compression::when_full)
       : incarnation_(incarnation),
         keeps_pages_(segment != nullptr),
-        cache_(capacity_pages, std::move(segment)) {}
+        cache_(capacity_pages, std::move(segment), compression) {}
 
   Result<Welcome> greet(const Hello& hello, const log::Lineage& lineage = {});
   Status serve(Epoch epoch, Bytes request, Reply& reply, log::TimelineId timeline = {});
@@ -51,24 +52,35 @@ class Service {
   std::span<char> take_memory_to_populate() { return cache_.take_memory_to_populate(); }
 
   Occupancy occupancy() const {
-    return {cache_.size(), cache_.capacity(), cache_.touched_slots(), is_leaving_};
+    return {cache_.size(), cache_.expected_capacity(), cache_.touched_slots(), is_leaving_};
   }
   void report(MetricsVisitor& visitor) const;
 
  private:
   using Guess = CheckedPage::Guess;
 
+  // What an operation will probably touch. An earlier one may take the copy away, so that is only for preloading.
+  struct Forecast {
+    const CheckedPage* copy = nullptr;
+    Guess guess;
+    CheckedPage::Blocks touched = 0;
+  };
+
   Status check_epoch(Epoch epoch);
   void note_version(Lsn version) { point_.position = std::max(point_.position, version + 1); }
   Status decode(Bytes request);
-  void prefetch(std::span<const Operation> operations, std::span<Guess> guesses) const;
+  void prefetch(std::span<const Operation> operations, std::span<Forecast> forecasts) const;
   template <typename Perform>
   void answer_all(Reply& reply, Perform perform_one);
   Outcome perform(const Operation& operation, Guess guess, std::string& copies);
+  template <typename Copy>
+  Outcome perform_on(Copy* copy, const Operation& operation, Guess guess, std::string& copies);
+  Outcome park(const Operation& operation);
   Outcome perform_without_copy(const Operation& operation, std::string& copies);
   Outcome await(const Operation& operation);
   Outcome list(const Operation& operation, std::string& copies) const;
-  Outcome apply(CheckedPage* copy, const Operation& operation, Guess guess);
+  template <typename Copy>
+  Outcome apply(Copy* copy, const Operation& operation, Guess guess);
 
   const Incarnation incarnation_;
   const bool keeps_pages_;

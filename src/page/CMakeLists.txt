@@ -1,1 +1,1 @@
-spillway_library(page LINKS spillway_io TEST_LINKS spillway_io_testing)
+spillway_library(page LINKS spillway_io lz4 TEST_LINKS spillway_io_testing)

@@ -67,7 +67,7 @@ bool apply_payload(const Record& record, Page& page, const auto& search, Proofs 
   switch (record.kind) {
     case RecordKind::format:
       read_ancestry(in);
-      return in.ok() && PageEditor(page).load_content(record.page, in.rest());
+      return in.ok() && PageEditor(page).load_content_of_format(record.page, in.rest());
     case RecordKind::change:
       while (const std::optional<Edit> edit = read_edit(in)) {
         if (page.is_slice() && !page.fences().contains(edit->key)) {

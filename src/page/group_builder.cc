@@ -81,6 +81,15 @@ void GroupBuilder::begin_format(PageId page, const Shape& shape, const Ancestry&
 
 void GroupBuilder::add_entry(const Entry& entry) { write_entry(Encoder(bytes_), entry); }
 
+void GroupBuilder::compress_format() {
+  const Bytes record = Bytes(bytes_).substr(record_start_);
+  CHECK(record_start_ != 0 && replaces_page(read_record_header(record, no_lsn).value().kind));
+  Decoder payload(record.substr(size_of_header(record)));
+  read_ancestry(payload);
+  compress_content(bytes_, bytes_.size() - payload.rest().size());
+  end_record();
+}
+
 void GroupBuilder::begin_change(PageId page, Lsn previous, RootId root) {
   begin_record(page, previous, root, RecordKind::change);
 }

@@ -19,6 +19,8 @@ class GroupBuilder {
   // Followed by add_entry(), in the order of keys.
   void begin_format(PageId page, const Shape& shape, const Ancestry& ancestry = {});
   void add_entry(const Entry& entry);
+  // After the last of those, for entries that only move from another page. It ends the record.
+  void compress_format();
 
   // Followed by at least one insert(), erase() or update(), in the order of keys.
   void begin_change(PageId page, Lsn previous, RootId root);

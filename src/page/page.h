@@ -14,8 +14,8 @@
 //       leaves the generation out.
 //   G8. A slice may lie in less memory than a page: its extent. Only assign() copies such a one. A change
 //       that exceeds room_bytes() fails, and a format must not be applied to it.
-//   G9. A quarantined page has a second mark if it holds, or lacks, an update whose result failed its proof
-//       or has kept damaged bytes. Then no cache's copy of it can be trusted either.
+//   G9. A quarantine shows that the primary's copy differed from the stores'. So no cache's copy is proven
+//       either, and neither is a change that passes its proof: `balance + 1` may have read a damaged balance.
 #pragma once
 
 #include <array>
@@ -25,6 +25,7 @@
 
 #include "base/bytes.h"
 #include "base/codec.h"
+#include "base/formats.h"
 #include "base/ids.h"
 #include "base/status.h"
 #include "page/key_span.h"
@@ -69,7 +70,7 @@ struct Entry {
 struct ImageHeader {
   uint32_t checksum;  // Of the rest of the image.
   uint8_t is_slice;
-  uint8_t is_quarantined;  // 2 if it has also failed a proof.
+  uint8_t is_quarantined;  // Unless it is zero.
   uint16_t absent_bytes;
   PageId id;
   Lsn lsn;
@@ -111,7 +112,6 @@ class alignas(8) Page {
   bool is_leaf() const { return kind() == Kind::node && level() == 0; }
   bool is_slice() const { return header_.is_slice != 0; }
   bool is_quarantined() const { return header_.is_quarantined != 0; }
-  bool has_failed_a_proof() const { return header_.has_failed_a_proof != 0; }
   KeySpan fences() const {
     const char* const upper = data() + extent() - header_.upper_size;
     return {{upper - header_.lower_size, header_.lower_size}, {upper, header_.upper_size}};
@@ -197,7 +197,7 @@ class alignas(8) Page {
       uint64_t missing_bytes;  // Of a slice: by how much its extent falls short of a page.
     };
     Kind kind : 2;
-    uint8_t has_failed_a_proof : 1;
+    uint8_t unused : 1;
     uint8_t is_slice : 1;
     uint8_t is_quarantined : 1;
     uint8_t format_version : 3;
@@ -217,7 +217,7 @@ class alignas(8) Page {
     uint16_t value_size;
   };
   static_assert(sizeof(Header) == header_bytes && Plain<Header> && sizeof(Slot) == slot_bytes);
-  static constexpr uint8_t current_format_version = 2;
+  static constexpr uint8_t current_format_version = formats::page.version;
 
   uint16_t head_of(Bytes key) const;
   Indexes guess_slots(uint32_t head) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "page/compression.h"
 
 namespace spillway::page {
 namespace {
@@ -14,9 +15,12 @@ const Page& scratch_copy(const Page& page) {
   return copy;
 }
 
+constexpr size_t least_compressed_content_bytes = 1024;
+
 enum class ContentFormat : uint16_t {
   without_generation = 0,
   with_generation = 2,  // It follows the ShapeHeader.
+  compressed = 0x100,   // Only in a format record. The rest of the header is zero, and other content follows.
 };
 
 struct ShapeHeader {
@@ -60,6 +64,25 @@ void write_entry(Encoder out, const Entry& entry) {
   out.put(EntryHeader{narrow(entry.key.size()), narrow(entry.value.size())})
       .put_raw(entry.key)
       .put_raw(entry.value);
+}
+
+// The pages of a split are latched meanwhile, and every tier expands it again. So it has to save an eighth.
+void compress_content(std::string& bytes, size_t start) {
+  const Bytes content = Bytes(bytes).substr(start);
+  if (content.size() < least_compressed_content_bytes || content.size() > page_bytes) return;
+  std::string compressed;
+  Encoder(compressed).put(ShapeHeader{.format = ContentFormat::compressed});
+  if (compress(content, content.size() * 7 / 8, Effort::quick, compressed))
+    bytes.replace(start, content.size(), compressed);
+}
+
+bool PageEditor::load_content_of_format(PageId id, Bytes content) {
+  Decoder in(content);
+  if (in.get<ShapeHeader>().format != ContentFormat::compressed) return load_content(id, content);
+  // On a task's stack it would make every connection keep 16 KiB more.
+  static constinit thread_local std::array<char, page_bytes> room{};
+  const std::optional<Bytes> expanded = expand(in.rest(), room);
+  return expanded && load_content(id, *expanded);
 }
 
 bool PageEditor::reset(PageId id, const Shape& shape) {
@@ -167,7 +190,6 @@ bool PageEditor::refill(const Page& source, KeySpan fences, size_t count) {
   header_.lsn = source.header_.lsn;
   header_.is_slice = source.header_.is_slice;
   header_.is_quarantined = source.header_.is_quarantined;
-  header_.has_failed_a_proof = source.header_.has_failed_a_proof;
   header_.absent_bytes = source.header_.absent_bytes;
   for (size_t i = 0; i < count; ++i) {
     if (!insert(i, source.entry(i))) return false;

@@ -15,6 +15,8 @@ class PageEditor {
   [[nodiscard]] bool reset(PageId id, const Shape& shape);
   // Replaces everything with the content that write_shape() and write_entry() encoded.
   [[nodiscard]] bool load_content(PageId id, Bytes content);
+  // The same for that of a format record, which may have been through compress_content().
+  [[nodiscard]] bool load_content_of_format(PageId id, Bytes content);
   [[nodiscard]] bool mark_as_slice(size_t absent_bytes);
   // The rest of the leaf, which this slice lacks, has grown.
   [[nodiscard]] bool grow_outside(size_t bytes);
@@ -28,7 +30,6 @@ class PageEditor {
 
   void set_lsn(Lsn lsn) { header_.lsn = lsn; }
   void quarantine() { header_.is_quarantined = 1; }
-  void note_failed_proof() { header_.has_failed_a_proof = 1; }  // G9.
 
  private:
   bool refill(const Page& source, KeySpan fences, size_t count);
@@ -45,5 +46,8 @@ class PageEditor {
 void write_shape(Encoder out, const Shape& shape);
 void write_entry(Encoder out, const Entry& entry);
 bool is_of_a_later_format(Bytes content);
+
+// For a format record. Its content is the end of `bytes`, from `start` on. It stays if it would shrink too little.
+void compress_content(std::string& bytes, size_t start);
 
 }  // namespace spillway::page

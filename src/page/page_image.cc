@@ -2,6 +2,9 @@
 // format (2)`, in format 2 the generation (8), the two fences, and then for each entry `key_size (2),
 // value_size (2), key, value`. Slices, and pages of generation zero, have format 0.
 //
+// In a format record it may be compressed: a header of zeros with the format 256, and then the content as a block
+// of LZ4.
+//
 // An image is `checksum (4), is_slice (1), is_quarantined (1), absent_bytes (2), id (8), lsn (8)`, then
 // content.
 //
@@ -21,8 +24,7 @@ void Page::write_image(KeySpan fences, size_t first, size_t end, size_t absent_b
                        std::string& out) const {
   const size_t start = out.size();
   Encoder encoder(out);
-  const uint8_t marks = has_failed_a_proof() ? 2 : static_cast<uint8_t>(is_quarantined());
-  encoder.put(ImageHeader{0, slice, marks, static_cast<uint16_t>(absent_bytes), id(), lsn()});
+  encoder.put(ImageHeader{0, slice, is_quarantined(), static_cast<uint16_t>(absent_bytes), id(), lsn()});
   write_shape(encoder, {kind(), level(), root(), fences, slice ? Generation{} : generation()});
   for (size_t i = first; i < end; ++i) write_entry(encoder, entry(i));
   store(out.data() + start, crc32c(Bytes(out).substr(start + checksum_bytes)));
@@ -62,7 +64,6 @@ Status Page::read_image(Bytes image) {
   }
   editor.set_lsn(header.lsn);
   if (header.is_quarantined != 0) editor.quarantine();
-  if (header.is_quarantined == 2) editor.note_failed_proof();
   return {};
 }
 

@@ -41,33 +41,26 @@ TEST_F(Quarantine, AnUpdateThatOverwritesAllTheDamageIsTaken) {
   change().update("a", with(row, 9, "???"), committed);
   expect_quarantine();
   EXPECT_EQ(page.find("a"), committed);
-  EXPECT_FALSE(page.has_failed_a_proof());
-}
-
-TEST_F(Quarantine, AnUpdateThatMovesTheDamageLeavesAMarkThatTravelsWithTheImage) {
-  const std::string damaged = with(row, 200, "?");
-  change().update("a", damaged, "longer " + with(damaged, 399, "!"));
-  expect_quarantine();
-  std::string image;
-  page.write_image(image);
-  Page copy{};
-  ASSERT_OK(copy.read_image(image));
-  EXPECT_TRUE(copy.has_failed_a_proof());
 }
 
 // As a flag between a balance and a time, or in the last column.
-TEST_F(Quarantine, SoDoesOneThatKeepsADamagedByteCloseToThoseThatItChanges) {
+TEST_F(Quarantine, AnUpdateThatMovesOrKeepsADamagedByteIsNoticedAndTheImageSaysSo) {
   const Page sound = page;
   const std::string flag = with(row, 200, "?");
   const std::string last = with(row, 399, "?");
-  for (const auto& [damaged, committed] : {std::pair{flag, with(with(flag, 198, "ab"), 201, "cd")},
+  for (const auto& [damaged, committed] : {std::pair{flag, "longer " + with(flag, 399, "!")},
+                                           {flag, with(with(flag, 198, "ab"), 201, "cd")},
                                            {flag, with(flag, 198, "ab").insert(201, "longer")},
                                            {last, with(last, 397, "ab").insert(397, "longer")},
                                            {flag, with(flag, 201, "cd").insert(200, "longer")}}) {
     page = sound;
     change().update("a", damaged, committed);
     expect_quarantine();
-    EXPECT_TRUE(page.has_failed_a_proof()) << committed;
+    std::string image;
+    page.write_image(image);
+    Page copy{};
+    ASSERT_OK(copy.read_image(image));
+    EXPECT_TRUE(copy.is_quarantined()) << committed;
   }
 }
 
@@ -87,7 +80,6 @@ TEST_F(Quarantine, APatchThatFitsButLeavesAnotherValueThanThePrimarysIsNoticedBy
   EXPECT_CODE(apply_or_quarantine(record, page), Code::corrupt);
   EXPECT_TRUE(page.is_quarantined());
   EXPECT_EQ(page.find("a"), with(row, 9, "7"));
-  EXPECT_TRUE(page.has_failed_a_proof());
 }
 
 TEST_F(Quarantine, AnUpdateThatCannotBeProvenCostsNoOtherKeyItsChange) {

@@ -1,4 +1,6 @@
 #include "base/testing/status_matchers.h"
+#include "io/random.h"
+#include "page/page_editor.h"
 #include "page/testing/redo_story.h"
 
 namespace spillway::page {
@@ -104,6 +106,75 @@ TEST(Redo, ARecordOfAnEarlierReleaseAppliesButIsNeverForced) {
   in = Decoder(off_by_a_bit);
   EXPECT_CODE(apply_or_quarantine(read_record(in, Lsn{600}).value(), page), Code::corrupt);
   EXPECT_EQ(page.find("b"), "odds");
+}
+
+// Its record is valid until the story goes on.
+Record format_of_rows(RedoStory& story, absl::FunctionRef<std::string()> make_value, bool compresses) {
+  story.redo().begin_format(PageId{7},
+                            {.root = RootId{3}, .fences = {"key", "kez"}, .generation = Generation{9}},
+                            {.below = Lsn{1}, .above = Lsn{2}, .boundary = "key 5"});
+  for (int row = 100; row < 240; ++row) story.redo().add_entry({fmt::format("key {}", row), make_value()});
+  if (compresses) story.redo().compress_format();
+  return story.next_record();
+}
+
+std::string memo() { return std::string(100, 'm'); }
+
+TEST(Redo, ACompressedFormatGivesTheSamePageAndAncestry) {
+  RedoStory plain_story, story;
+  const Record plain = format_of_rows(plain_story, memo, /*compresses=*/false);
+  const Record compressed = format_of_rows(story, memo, /*compresses=*/true);
+  EXPECT_LT(compressed.payload.size(), plain.payload.size() / 4);
+  Decoder payload(compressed.payload);
+  EXPECT_EQ(read_ancestry(payload).boundary, "key 5");
+
+  Page expected{}, page{};
+  ASSERT_OK(apply(plain, expected));
+  ASSERT_OK(apply(compressed, page));
+  EXPECT_EQ(page.size(), 140);
+  EXPECT_EQ(page.bytes(), expected.bytes());
+}
+
+TEST(Redo, AFormatOfNoiseStaysAsItIs) {
+  const auto payload_of = [](bool compresses) {
+    io::Random random(1);
+    const auto noise = [&] {
+      std::string value = memo();
+      std::ranges::generate(value, [&] { return static_cast<char>(random.next()); });
+      return value;
+    };
+    RedoStory story;
+    return std::string(format_of_rows(story, noise, compresses).payload);
+  };
+  EXPECT_EQ(payload_of(true), payload_of(false));
+}
+
+TEST(Redo, ACompressedFormatHasTheStoredLayoutAndNoImageMayHaveIt) {
+  const std::string content = "\3\0\0\0\0\0\0\0"s + std::string(1, raw(Kind::node)) + "\0\0\0\1\0\1\0kv"s;
+  const std::string compressed = std::string(11, '\0') + "\1\xf0\x03" + content;  // LZ4: 18 literals.
+  const std::string no_ancestry(18, '\0');
+  Page page{};
+  ASSERT_OK(
+      apply({.page = PageId{7}, .kind = RecordKind::format, .payload = no_ancestry + compressed}, page));
+  EXPECT_EQ(page.find("k"), "v");
+  EXPECT_FALSE(PageEditor(page).load_content(PageId{7}, compressed));
+}
+
+TEST(Redo, ACompressedFormatThatIsCutOrGarbledLeavesNoHalfOfAPage) {
+  RedoStory story;
+  const Record sound = format_of_rows(story, memo, /*compresses=*/true);
+  for (size_t at = 0; at < sound.payload.size(); ++at) {
+    std::string garbled(sound.payload);
+    garbled[at] ^= '\x84';
+    for (const Bytes payload : {sound.payload.substr(0, at), Bytes(garbled)}) {
+      Record record = sound;
+      record.payload = payload;
+      Page page{};
+      const bool has_applied = apply_or_quarantine(record, page).ok();
+      ASSERT_TRUE(page.is_orderly()) << at;
+      ASSERT_TRUE(has_applied || (page.is_quarantined() && page.size() == 0)) << at;
+    }
+  }
 }
 
 }  // namespace

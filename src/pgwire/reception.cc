@@ -10,6 +10,7 @@
 #include "pgwire/wire/failures.h"
 #include "spillway/database.h"
 #include "sql/activity/audit_log.h"
+#include "sql/activity/registry.h"
 #include "sql/catalog/revocations.h"
 #include "sql/catalog/setting_defaults.h"
 #include "sql/parser/identifiers.h"
@@ -29,6 +30,7 @@ constexpr size_t pooled_stacks = 1280;
 // other worker's core. So all that the turnstile lets in must find one.
 constexpr size_t fewest_stacks_of_a_worker = Turnstile::places + Turnstile::places / 4;
 constexpr size_t fewest_places_for_strangers = 32;
+constexpr size_t bytes_of_waiting_resumptions = 24 * MiB;
 
 MemoryRank rank_of(sql::Access access) {
   switch (access) {
@@ -50,7 +52,7 @@ bool is_unusually_large(const Startup& startup) {
 }
 
 sql::Revocations::Watch hang_up_if_revoked(Link& link, sql::Engine& engine, const std::string& user) {
-  return {engine.revocations(), user, [&link] { link.socket().shutdown(); }};
+  return {engine.revocations(), user, [&socket = link.socket()] { socket.shutdown(); }};
 }
 
 // Null for a client that has come directly.
@@ -88,17 +90,19 @@ sql::Failure apply(const Startup& startup, sql::Settings& settings) {
 
 }  // namespace
 
-Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_acceptor,
-                     io::Environment& environment)
+Reception::Reception(ServerOptions options, size_t most_direct_clients,
+                     std::optional<io::TlsContext> tls_acceptor, io::Environment& environment)
     : workers_(environment),
       options_(std::move(options)),
       tls_(std::move(tls_acceptor)),
+      most_direct_clients_(most_direct_clients),
       authenticator_(options_),
       large_message_budget_(options_.large_message_budget_bytes),
-      sessions_(environment, options_.max_connections),
+      sessions_(environment, options_.max_connections, most_direct_clients),
       turnstiles_(environment.worker_count()),
       acknowledgements_(environment.worker_count()),
-      fetches_(environment.worker_count()) {
+      fetches_(environment.worker_count()),
+      wake_queues_(environment.worker_count()) {
   while (stacks_.size() < environment.worker_count())
     stacks_.emplace_back(std::max(pooled_stacks / environment.worker_count(), fewest_stacks_of_a_worker));
 }
@@ -128,6 +132,44 @@ struct Reception::Login {
   std::unique_ptr<trunk::Continuation> continuation;  // Of a session that is resumed.
 };
 
+// A session for as long as it is awake. It has its place among the Sessions.
+class Reception::Conversation final : private ConnectionLoop::Sleep {
+ public:
+  Conversation(Reception& reception, Link& link, sql::Engine& engine, sql::Settings settings, CancelKey key)
+      : link(link),
+        key(key),
+        connection(link, reception.acknowledgements_[io::worker_index()], engine, std::move(settings), key),
+        reception_(reception),
+        terminate_(engine.revocations(), connection.settings().user().name,
+                   [this] { connection.session().terminate(); }) {
+    reception.sessions_.route_cancels(key, connection);
+  }
+
+  std::optional<io::Deadline> run(std::optional<size_t>& kept_stack_bytes) {
+    const size_t worker = io::worker_index();
+    return ConnectionLoop(link, reception_.turnstiles_[worker], connection)
+        .run(reception_.stacks_[worker], reception_.fetches_[worker], kept_stack_bytes,
+             recorder ? this : nullptr);
+  }
+
+  Link& link;
+  const CancelKey key;
+  Connection connection;
+  std::unique_ptr<trunk::Recorder> recorder;  // Null for a client that has come directly.
+  bool is_seldom_heard = false;
+
+ private:
+  io::Duration patience() const override {
+    return is_seldom_heard || WakeQueue::should_make_room(*MemoryContext::current().account)
+               ? WakeQueue::short_patience
+               : reception_.options_.time_until_dormant;
+  }
+  bool is_possible() override { return recorder->is_at_rest(); }
+
+  Reception& reception_;
+  const sql::Revocations::Watch terminate_;  // Hanging up does not stop what has been received already.
+};
+
 void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
                         absl::FunctionRef<void()> note_identified) {
   std::optional<Link> link;
@@ -149,8 +191,24 @@ void Reception::receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
   if (login) let_in(*link, *engine, login);
 }
 
-void Reception::resume(std::unique_ptr<trunk::Stream> socket, trunk::ResumeRequest request,
+void Reception::resume(std::unique_ptr<trunk::Stream> stream, trunk::ResumeRequest request,
                        sql::Engine& engine) {
+  if (wake_queues_[io::worker_index()].resumption_bytes() >
+      bytes_of_waiting_resumptions / wake_queues_.size())
+    return stream->detach();  // Its gateway tries again.
+  const size_t bytes = sizeof(trunk::Stream) + sizeof request + request.state.size();
+  const bool may_wait = request.frame.may_wait;
+  wake_queues_[io::worker_index()].add_resumption(
+      bytes, may_wait,
+      [this, stream = std::move(stream), request = std::move(request),
+       &engine](WakeQueue::Host& host) mutable {
+        host.kept_stack_bytes.reset();
+        continue_session(std::move(stream), std::move(request), engine);
+      });
+}
+
+void Reception::continue_session(std::unique_ptr<trunk::Stream> socket, trunk::ResumeRequest request,
+                                 sql::Engine& engine) {
   trunk::Stream& stream = *socket;
   Link link(workers_, std::move(socket), large_message_budget_, options_);
   link.set_gateway_leg(stream.origin.leg);
@@ -172,6 +230,7 @@ void Reception::resume(std::unique_ptr<trunk::Stream> socket, trunk::ResumeReque
 
 void Reception::let_in(Link& link, sql::Engine& engine, std::optional<Login>& login) {
   authentications_.add();
+  engine.sessions().machines().note_login(link.nearest_host());
   const MemoryAccount::Handle account = MemoryAccount::open(memory_of(login->user));
   const ChargedTo connection(account.get());
   const std::string name = login->user.name;
@@ -188,6 +247,17 @@ void Reception::fetch_pages(sql::Engine& engine) {
   turnstiles_[worker].set_room_in_cache(txn::FetchQueue::room_in_cache_of(engine.database()) /
                                         fetches_.size());
   fetches_[worker].run(engine.database());
+}
+
+void Reception::wake_sessions(sql::Engine& engine, io::TaskGroup& clients) {
+  wake_queues_[io::worker_index()].run(
+      clients, [this, &engine](DormantSession::Handle dormant, WakeQueue::Host& host) {
+        wake(std::move(dormant), host, engine);
+      });
+}
+
+void Reception::forget_dormant_sessions() {
+  for (WakeQueue& queue : wake_queues_) queue.clear();
 }
 
 void Reception::acknowledge_commits(sql::Engine& engine) {
@@ -240,7 +310,8 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
   const sql::Revocations::Watch hang_up = hang_up_if_revoked(link, engine, startup.user);
   // As CREATE DATABASE has cut it.
   const std::string database(sql::truncated_name(startup.database));
-  const bool is_known = engine.has_database(database);  // Reading the defaults confirms this too (R6).
+  const std::optional<uint64_t> database_id =
+      engine.id_of_database(database);  // Reading the defaults confirms this too (R6).
   sql::Settings settings(login->user, database);
   const Result<sql::SettingDefaults> defaults =
       continuation ? trunk::to_settings(continuation->ticket.defaults)
@@ -255,7 +326,10 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
     return failure(sqlstate::insufficient_privilege, R"(permission denied to set role "{}")",
                    settings.current_user());
   }
-  if (!is_known) return unknown_database(database);
+  if (!database_id) return unknown_database(database);
+  if (continuation && continuation->ticket.database_id != *database_id)  // TK3.
+    return failure(sqlstate::admin_shutdown,
+                   "terminating connection because its database was dropped or renamed");
   if (!engine.may_connect(login->user, database))
     return failure(sqlstate::insufficient_privilege, R"(permission denied for database "{}")", database);
   if (trunk::Stream* const stream = stream_of(link); stream != nullptr && !continuation) {
@@ -263,6 +337,7 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
     Result<trunk::Ticket> ticket = trunk::issue_ticket(*stream, login->user, stream->trunk().term());
     if (!ticket.ok()) return unavailable(ticket.status());
     ticket->database = database;
+    ticket->database_id = *database_id;
     ticket->defaults = trunk::to_named_values(*defaults);
     if (has_lost_role) ticket->defaults.push_back({"role", "none"});
     for (const auto& [name, value] : startup.settings) ticket->startup_settings.push_back({name, value});
@@ -270,7 +345,9 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
   }
   login.reset();  // RE1
   if (!account.has_room_to_begin()) {
-    return failure(sqlstate::too_many_connections,
+    // One that is resumed has been let in already, and waits in its gateway until others have fallen asleep.
+    return failure(continuation && continuation->is_resumed ? sqlstate::cannot_connect_now
+                                                            : sqlstate::too_many_connections,
                    R"(there is no memory left for another client of user "{}")", settings.user().name);
   }
   background.reset();
@@ -302,7 +379,7 @@ std::optional<CancelKey> Reception::enter(const sql::User& user, sql::Engine& en
                                           const trunk::Continuation* continuation) {
   if (continuation == nullptr) return sessions_.enter(user);
   return continuation->is_resumed ? sessions_.enter_again(user, continuation->ticket.key)
-                                  : sessions_.enter_through_gateway(user, engine.database().epoch());
+                                  : sessions_.enter_through_gateway(user, engine);
 }
 
 sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings,
@@ -315,31 +392,77 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
   if (!key) {
     return failure(sqlstate::too_many_connections,
                    "too many clients: the limit is {}, of which a read-only user may have half{}",
-                   options_.max_connections,
+                   stream != nullptr ? options_.max_connections : most_direct_clients_,
                    user.connection_limit < 0
                        ? ""
                        : fmt::format(R"(, and role "{}" {})", user.name, user.connection_limit));
   }
   (continuation && continuation->is_resumed ? resumptions_ : logins_).add();
-  Connection connection(link, acknowledgements_[io::worker_index()], engine, std::move(settings), *key);
-  sessions_.route_cancels(*key, connection);
-  // Hanging up does not stop what has been received already.
-  const sql::Revocations::Watch terminate(engine.revocations(), user.name,
-                                          [&] { connection.session().terminate(); });
-  std::unique_ptr<trunk::Recorder> recorder;
+  std::optional<Conversation> conversation(std::in_place, *this, link, engine, std::move(settings), *key);
   sql::Failure refusal;
   if (stream != nullptr) {
     continuation->ticket.key = *key;
-    recorder = std::make_unique<trunk::Recorder>(*stream, link, connection, *continuation);
-    if (continuation->is_resumed) refusal = recorder->restore(*continuation);
+    conversation->recorder =
+        std::make_unique<trunk::Recorder>(*stream, link, conversation->connection, *continuation);
+    conversation->is_seldom_heard = continuation->may_wait;
+    if (continuation->is_resumed) refusal = conversation->recorder->restore(*continuation);
     if (continuation->is_resumed && !refusal) link.replies().clear();  // The connection writes what is owed.
     continuation.reset();
   }
-  if (!refusal)
-    ConnectionLoop(link, turnstiles_[io::worker_index()], connection)
-        .run(stacks_[io::worker_index()], fetches_[io::worker_index()]);
-  sessions_.leave(*key, user);
+  std::optional<size_t> kept_stack_bytes;
+  part_with(conversation, refusal ? std::nullopt : conversation->run(kept_stack_bytes));
   return refusal;
+}
+
+// The task's own stack stays shallow, so that it need not be shrunk for each session.
+void Reception::wake(DormantSession::Handle handle, WakeQueue::Host& host, sql::Engine& engine) {
+  const auto work = [&](absl::FunctionRef<void()> step) {
+    if (stacks_[io::worker_index()].try_run(step)) return;
+    host.kept_stack_bytes.reset();
+    step();
+  };
+  DormantSession& dormant = handle.front();
+  std::unique_ptr<io::Socket> socket = dormant.give_stream();
+  if (!socket) return;
+  const MemoryAccount::Handle account = MemoryAccount::open(memory_of(dormant.user()));
+  const ChargedTo connection(account.get());
+  const trunk::Origin& origin = static_cast<trunk::Stream&>(*socket).origin;
+  Link link(workers_, std::move(socket), large_message_budget_, options_);
+  link.set_gateway_leg(origin.leg);
+  const sql::Revocations::Watch hang_up = hang_up_if_revoked(link, engine, dormant.user().name);
+  std::optional<Conversation> conversation;
+  work([&] {
+    conversation.emplace(*this, link, engine, dormant.settings(), dormant.key());
+    conversation->recorder = dormant.wake(link, conversation->connection);
+    conversation->is_seldom_heard = dormant.idle_time() >= options_.time_until_dormant;
+    if (!dormant.user().is_administrator() && MemoryAccount::bytes_of_process() > raw(MemoryNeed::vital)) {
+      conversation->connection.end(failure(
+          sqlstate::out_of_memory, "terminating connection because those that are not idle have all memory"));
+    }
+    handle.clear();
+  });
+  const std::optional<io::Deadline> dormant_until = conversation->run(host.kept_stack_bytes);
+  work([&] { part_with(conversation, dormant_until); });
+}
+
+void Reception::part_with(std::optional<Conversation>& conversation,
+                          std::optional<io::Deadline> dormant_until) {
+  Connection& connection = conversation->connection;
+  const sql::User& user = connection.settings().user();
+  if (!dormant_until) {
+    sessions_.leave(conversation->key, user);
+    return conversation.reset();
+  }
+  WakeQueue& queue = wake_queues_[io::worker_index()];
+  WakeLane& lane = queue.lane_of(memory_of(user));
+  const ChargedTo of_all_dormant(lane.account.get());
+  DormantSession::Handle handle;
+  DormantSession& dormant = handle.emplace_back(queue, lane, sessions_, conversation->key, connection,
+                                                *conversation->recorder, *dormant_until);
+  Link& link = conversation->link;
+  conversation.reset();
+  queue.keep(std::move(handle));
+  dormant.take_stream(link.release_socket());
 }
 
 // It names only a user that exists, since a password is easily typed in place of a name. A stranger can cause
@@ -373,6 +496,19 @@ uint64_t Reception::abandoned_transactions() const {
 
 void Reception::report(MetricsVisitor& visitor) const {
   visitor.gauge("client_connections", "Clients that are logged in.", static_cast<double>(sessions_.size()));
+  size_t dormant = 0;
+  size_t waiting = 0;
+  uint64_t wakes = 0;
+  for (const WakeQueue& queue : wake_queues_) {
+    dormant += queue.dormant_count();
+    waiting += queue.waiting_count();
+    wakes += queue.wakes.value();
+  }
+  visitor.gauge("dormant_sessions", "Idle clients of gateways that have no task.",
+                static_cast<double>(dormant));
+  visitor.gauge("wake_queue_length", "Dormant sessions that wait for a task or for memory.",
+                static_cast<double>(waiting));
+  visitor.counter("session_wakes_total", "Dormant sessions that were woken.", wakes);
   visitor.counter("client_authentications_total", "Clients that proved who they are, let in or not.",
                   authentications_.value());
   visitor.counter("client_logins_total", "Clients that were let in.", logins_.value());

@@ -17,12 +17,13 @@
 #include "io/lobby.h"
 #include "io/log_throttle.h"
 #include "io/tasks/stack_pool.h"
+#include "pgwire/dormant/wake_queue.h"
 #include "pgwire/login/authenticator.h"
 #include "pgwire/login/login_pacer.h"
+#include "pgwire/login/sessions.h"
 #include "pgwire/login/startup.h"
 #include "pgwire/queries/acknowledgement_queue.h"
 #include "pgwire/queries/turnstile.h"
-#include "pgwire/sessions.h"
 #include "pgwire/trunk/continuation.h"
 #include "pgwire/wire/link.h"
 #include "txn/api/fetch_queue.h"
@@ -31,7 +32,8 @@ namespace spillway::pgwire {
 
 class Reception {
  public:
-  Reception(ServerOptions options, std::optional<io::TlsContext> tls, io::Environment& environment);
+  Reception(ServerOptions options, size_t most_direct_clients, std::optional<io::TlsContext> tls,
+            io::Environment& environment);
 
   // Call it before receive() is called for a socket. False if there is no room for that.
   bool wait_for_place(absl::FunctionRef<bool()> lacks_sockets);
@@ -39,7 +41,7 @@ class Reception {
   // It calls `note_identified` once the client is known or refused.
   void receive(std::unique_ptr<io::Socket> socket, sql::Engine* engine,
                absl::FunctionRef<void()> note_identified);
-  // The same for a client that a gateway has brought from another connection.
+  // For a client that a gateway has brought from another connection. It returns at once.
   void resume(std::unique_ptr<trunk::Stream> stream, trunk::ResumeRequest request, sql::Engine& engine);
   void cancel(CancelKey key) { sessions_.cancel(key); }
   // For a caller that has hung up before its login began.
@@ -47,6 +49,9 @@ class Reception {
   // A task of each worker runs each of these for as long as that engine has clients, and is cancelled with them.
   void acknowledge_commits(sql::Engine& engine);
   void fetch_pages(sql::Engine& engine);
+  void wake_sessions(sql::Engine& engine, io::TaskGroup& clients);
+  // Once those have ended.
+  void forget_dormant_sessions();
 
   // Whether transactions queue for the worker of the task that asks.
   bool is_worker_overloaded() const { return turnstiles_[io::worker_index()].is_overloaded(); }
@@ -56,7 +61,12 @@ class Reception {
 
  private:
   struct Login;
+  class Conversation;
 
+  void continue_session(std::unique_ptr<trunk::Stream> stream, trunk::ResumeRequest request,
+                        sql::Engine& engine);
+  void wake(DormantSession::Handle dormant, WakeQueue::Host& host, sql::Engine& engine);
+  void part_with(std::optional<Conversation>& conversation, std::optional<io::Deadline> dormant_until);
   void make_room_among_strangers();
   // Leaves `login` empty if the client only wanted to cancel.
   sql::Failure identify(Link& link, sql::Engine* engine, std::optional<Login>& login);
@@ -75,6 +85,7 @@ class Reception {
   io::WorkerSet& workers_;
   const ServerOptions options_;
   const std::optional<io::TlsContext> tls_;
+  const size_t most_direct_clients_;
   Authenticator authenticator_;
   MemoryBudget large_message_budget_;
   const std::shared_ptr<UserMemory> memory_of_strangers_ = std::make_shared<UserMemory>(MemoryRank::stranger);
@@ -89,6 +100,7 @@ class Reception {
   std::vector<AcknowledgementQueue> acknowledgements_;
   std::vector<txn::FetchQueue> fetches_;
   std::deque<io::StackPool> stacks_;
+  std::deque<WakeQueue> wake_queues_;
 
   Counter authentications_;
   Counter logins_;

@@ -59,7 +59,8 @@ struct Server::Parts {
       : environment(environment),
         max_sockets(std::min(options.max_connections + spare_sockets, most_sockets(environment))),
         listener(std::move(listener)),
-        reception(options, std::move(tls), environment),
+        reception(options, std::min(options.max_connections, most_clients(environment)), std::move(tls),
+                  environment),
         signer(environment.credentials(), options.password),
         trunks(environment, !options.password.empty(), options.stranded_callers),
         sockets_of_worker(environment.worker_count()),
@@ -96,13 +97,7 @@ struct Server::Parts {
             [this](std::unique_ptr<trunk::Stream> stream) { enqueue(std::move(stream), io::worker_index()); },
         .resume =
             [this, &of](std::unique_ptr<trunk::Stream> stream, trunk::ResumeRequest request) {
-              if (all_sockets() >= max_sockets) return stream->detach();  // Its gateway tries again.
-              ++sockets_of_worker[io::worker_index()];
-              auto serve = [this, &of, stream = std::move(stream), request = std::move(request)]() mutable {
-                reception.resume(std::move(stream), std::move(request), of.engine);
-                --sockets_of_worker[io::worker_index()];
-              };
-              of.clients.spawn(std::move(serve), io::StackSize::large);
+              reception.resume(std::move(stream), std::move(request), of.engine);
             },
         .cancel = [this](CancelKey key) { reception.cancel(key); }};
   }
@@ -159,9 +154,13 @@ struct Server::Parts {
   void begin_login(LoginQueue::Admission caller) {
     const std::scoped_lock lock(term_mutex);
     auto serve = [this, caller = std::move(caller), engine = term ? &term->engine : nullptr]() mutable {
-      reception.receive(std::move(caller.socket), engine,
-                        [&] { queues[io::worker_index()].end_turn(caller.turn); });
-      --sockets_of_worker[io::worker_index()];
+      // A gateway's client has no descriptor here, so it counts only until it is known.
+      const bool is_stream = dynamic_cast<trunk::Stream*>(caller.socket.get()) != nullptr;
+      reception.receive(std::move(caller.socket), engine, [&] {
+        queues[io::worker_index()].end_turn(caller.turn);
+        if (is_stream) --sockets_of_worker[io::worker_index()];
+      });
+      if (!is_stream) --sockets_of_worker[io::worker_index()];
     };
     (term ? term->clients : tasks).spawn_on(io::worker_index(), std::move(serve), io::StackSize::large);
   }
@@ -228,9 +227,10 @@ Result<std::unique_ptr<Server>> Server::start(io::Environment& environment, Serv
     return error(Code::invalid_argument, "TLS needs both a certificate and a key");
   }
   if (const size_t most = most_clients(environment); options.max_connections > most) {
-    spdlog::warn("taking only {} clients, not {}: raise the limit on descriptors (ulimit -n)", most,
-                 options.max_connections);
-    options.max_connections = most;
+    spdlog::warn(
+        "taking only {} clients, not {}, other than through gateways: raise the limit on descriptors (ulimit "
+        "-n)",
+        most, options.max_connections);
   }
   std::optional<io::TlsContext> tls;
   if (!options.certificate_file.empty()) {
@@ -263,6 +263,9 @@ void Server::lead(sql::Engine& engine) {
   for (size_t worker = 0; worker < parts_->environment.worker_count(); ++worker) {
     term->clients.spawn_on(worker, [this, &engine] { parts_->reception.acknowledge_commits(engine); });
     term->clients.spawn_on(worker, [this, &engine] { parts_->reception.fetch_pages(engine); });
+    if (begun.of_gateways)
+      term->clients.spawn_on(
+          worker, [this, &begun] { parts_->reception.wake_sessions(begun.engine, begun.clients); });
   }
   CHECK(parts_->replace_term(std::move(term)) == nullptr);
   if (begun.of_gateways) parts_->trunks.open(*begun.of_gateways, begun.clients);
@@ -276,6 +279,7 @@ void Server::stand_by(const std::function<void()>& before_waiting) {
   if (ended) ended->clients.cancel();
   if (before_waiting) before_waiting();
   if (ended) ended->clients.join();
+  parts_->reception.forget_dormant_sessions();
 }
 
 void Server::expect_engine(bool is_expected) { parts_->expects_engine = is_expected; }

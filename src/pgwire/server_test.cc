@@ -4,8 +4,8 @@
 
 #include "base/memory_budget.h"
 #include "base/readings.h"
+#include "pgwire/login/sessions.h"
 #include "pgwire/queries/turnstile.h"
-#include "pgwire/sessions.h"
 #include "pgwire/testing/test_server.h"
 
 namespace spillway::pgwire {
@@ -249,7 +249,7 @@ TEST(Limits, WhatSessionsKeepDoesNotUseUpTheShareOfThoseWhoLogIn) {
 
 TEST(Limits, AReadOnlyUserLeavesHalfOfThePlacesToOthers) {
   io::Simulation simulation(1);
-  Sessions sessions(simulation.environment(), 103);
+  Sessions sessions(simulation.environment(), 103, 103);
   const auto places_of = [&](const sql::User& user) {
     int count = 0;
     while (sessions.enter(user)) ++count;

@@ -37,6 +37,7 @@ struct BufferPool::Parts {
         const PoolOptions& options)
       : cache_bytes(options.cache_bytes),
         is_inherited(options.inherited != nullptr),
+        carried(options.carried, options.carried ? options.lineage.current() : log::TimelineId{}),
         state(options.inherited
                   ? options.inherited
                   : std::make_shared<PoolState>(frames_in(cache_bytes), options.directory.block_pages)),
@@ -110,11 +111,13 @@ struct BufferPool::Parts {
             counters,
             standbys_fetches.get(),
             standbys_fetches ? nullptr : &bypass,
-            standbys_fetches ? nullptr : &other_pool};
+            standbys_fetches ? nullptr : &other_pool,
+            &carried};
   }
 
   const uint64_t cache_bytes;
   const bool is_inherited;
+  const CarriedPages carried;
   Counters counters;
   const std::shared_ptr<PoolState> state;
   Directory& directory = state->directory;
@@ -348,6 +351,11 @@ Internals BufferPool::internals() {
 
 std::shared_ptr<PoolState> BufferPool::state() const { return parts_->state; }
 
+Result<std::shared_ptr<memory::Segment>> BufferPool::pack_carried_pages(log::TimelineId timeline) {
+  return CarriedPages::pack(parts_->directory, parts_->digests, parts_->shared.tail, timeline,
+                            parts_->cache_bytes);
+}
+
 Status BufferPool::flush(io::Deadline deadline) {
   RETURN_IF_ERROR(parts_->forwarder.wait_for_lag(0, deadline));
   for (const memory::RemoteTier::Connection& node : parts_->remote.steady_connections()) {
@@ -401,6 +409,7 @@ void BufferPool::report(MetricsVisitor& visitor) const {
   count("uncached_reads_total", "Slices that went straight to a batch, past the local cache",
         counters.uncached_reads);
   count("storage_reads_total", "Misses read from storage", counters.storage_reads);
+  count("storage_scan_reads_total", "Reads from storage for scans and other long work", counters.scan_reads);
   count("withheld_reads_total", "Reads from storage of pages that no memory node may hold",
         counters.withheld_reads);
   count("raced_reads_total", "Fetches from a late memory node that were raced against storage",

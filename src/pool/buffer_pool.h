@@ -26,6 +26,9 @@
 namespace spillway::log {
 class TailView;
 }
+namespace spillway::memory {
+class Segment;
+}
 namespace spillway::page {
 class PageSource;
 struct Record;
@@ -53,7 +56,8 @@ struct PoolOptions {
   // Zero leaves lost copies to misses.
   uint64_t refill_pages_per_second = 40'000;
   bool holds_trees = true;  // Only a test of the pool by itself has pages that no parent can vouch for.
-  std::shared_ptr<PoolState> inherited;  // Of a pool of the same size that has been destroyed.
+  std::shared_ptr<PoolState> inherited;      // Of a pool of the same size that has been destroyed.
+  std::shared_ptr<memory::Segment> carried;  // See misses/carried_pages.h.
   PoolRole role = PoolRole::primary;
   DirectoryOptions directory;
 };
@@ -186,6 +190,8 @@ class BufferPool {
   // For a standby, and for the primary that briefs it.
   Internals internals();
   std::shared_ptr<PoolState> state() const;
+  // For PoolOptions::carried of the program that is to replace this one.
+  Result<std::shared_ptr<memory::Segment>> pack_carried_pages(log::TimelineId timeline);
   // Waits until the memory nodes that answer in time have all durable redo.
   Status flush(io::Deadline deadline);
 

@@ -1,5 +1,6 @@
 // Slices, and the redo that keeps remote copies current.
 #include "base/testing/status_matchers.h"
+#include "pool/local/pool_state.h"
 #include "pool/misses/loader.h"
 #include "pool/testing/simulated_pool.h"
 
@@ -216,6 +217,33 @@ TEST(SmallFrames, AMissOnAnotherRowMuchLaterReplacesTheSliceUnlessThatIsPinned) 
       EXPECT_OK(rig.pages().check_whole(cold_page));
     });
   }
+}
+
+TEST(SmallFrames, ASliceThatNobodyHasReadYetMakesNoWayForAnother) {
+  SimulatedPool::run({}, [](SimulatedPool& rig) {
+    const std::string key = CounterPages::key_of(3);
+    rig.pool().prefetch(cold_page, Need::key(key));
+    for (uint64_t id = 100; id < 130; ++id) ASSERT_OK(rig.pages().check(PageId{id}, 0));
+    ASSERT_OK(rig.pages().check(cold_page, 9));
+    EXPECT_TRUE(is_resident_slice(rig, 3));
+  });
+}
+
+TEST(SmallFrames, ASliceThatNobodyHasReadYetStaysForOneMoreLap) {
+  const auto misses_until_it_leaves = [](bool is_read) {
+    uint64_t count = 0;
+    SimulatedPool::run({.frames = 16, .pages = 3000, .node_pages = 2048}, [&](SimulatedPool& rig) {
+      const std::string key = CounterPages::key_of(3);
+      rig.pool().prefetch(cold_page, Need::key(key));
+      ASSERT_OK(io::sleep_for(20ms));
+      if (is_read) ASSERT_OK(rig.pages().check(cold_page, 3));
+      const Residence& residence = rig.pool().state()->directory[cold_page].residence;
+      while (residence.is_resident() && count < 2900) ASSERT_OK(rig.pages().check(PageId{100 + count++}, 0));
+    });
+    return count;
+  };
+  EXPECT_GT(misses_until_it_leaves(false), misses_until_it_leaves(true) * 3 / 2);
+  EXPECT_LT(misses_until_it_leaves(false), misses_until_it_leaves(true) * 3);
 }
 
 TEST(SmallFrames, NoSliceLeavesBeforeItsRedoIsDurableHoweverFullTheSlabsAre) {

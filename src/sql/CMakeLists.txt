@@ -9,7 +9,7 @@ set(supervised palloc pstrdup MemoryContextAllocZero MemoryContextAllocZeroAlign
 list(TRANSFORM supervised PREPEND "LINKER:--wrap=")
 
 spillway_library(sql
-  LINKS spillway_txn ${PG_QUERY_ARCHIVE} mpfr gmp idn re2 OpenSSL::Crypto absl::flat_hash_map absl::strings absl::time
+  LINKS spillway_txn ${PG_QUERY_ARCHIVE} pq mpfr gmp idn re2 OpenSSL::Crypto absl::flat_hash_map absl::strings absl::time
         nlohmann_json::nlohmann_json
   TEST_LINKS spillway_txn_testing)
 target_link_options(spillway_sql INTERFACE ${supervised})

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "io/channel/channel_server.h"
+#include "io/master_key.h"
 #include "io/one_time_flag.h"
 #include "io/tasks/run_task.h"
 #include "log/keeper/keeper.h"
@@ -10,6 +11,7 @@
 #include "storage/feed/archiving_feed.h"
 #include "storage/feed/relay.h"
 #include "storage/feed/remote_source.h"
+#include "storage/files/encryption_mark.h"
 #include "storage/placement/store_id.h"
 #include "storage/settings/settings_replica.h"
 #include "storage/store/page_store.h"
@@ -25,7 +27,8 @@ log::KeeperOptions keeper_options(const NodeOptions& options) {
           .directory = Node::log_directory(options.directory),
           .limit_bytes = options.log_limit_bytes,
           .cache_bytes = options.log_cache_bytes,
-          .timing = options.timing};
+          .timing = options.timing,
+          .bequest = options.bequest};
 }
 
 StoreOptions store_options(const NodeOptions& options, NodeId id = no_node) {
@@ -46,15 +49,18 @@ StoreOptions store_options(const NodeOptions& options, NodeId id = no_node) {
 }  // namespace
 
 struct Node::Parts {
+  explicit Parts(io::Environment& environment) : data_keys(environment) {}
+
   Status open(io::Environment& environment, NodeOptions options) {
     // First, so that a second process with the same settings fails before it has touched a file.
     ASSIGN_OR_RETURN(server, io::ChannelServer::listen(environment, options.listen, options.cluster));
     options.listen.port = server->address().port;
-    RETURN_IF_ERROR(
-        ManifestFiles::check_format(environment.disk(), pages_directory(options.directory)));  // N2.
+    RETURN_IF_ERROR(check_directory(environment, options));
+    std::vector<std::string> directories = {pages_directory(options.directory)};
+    if (options.keepers.empty()) directories.push_back(log_directory(options.directory));
+    encryption_mark.emplace(environment, options.directory);
+    RETURN_IF_ERROR(encryption_mark->load(directories));
     if (options.keepers.empty()) {
-      // Before the keeper gives another's votes, and its log is archived under our name.
-      RETURN_IF_ERROR(ManifestFiles::check_owner(environment.disk(), store_options(options)));  // N2.
       ASSIGN_OR_RETURN(const bool awaits_word, io::ask_for_confirmation(environment.disk(), options.directory,
                                                                         trust_flag, options.trust_disk));
       RETURN_IF_ERROR(open_log(environment, options));
@@ -78,19 +84,29 @@ struct Node::Parts {
       const Status own = settings ? settings->check_files()
                                   : check_and_repair_file(environment.disk(), store_id_path(directory),
                                                           encode_store_id(store_id));
+      const Status keys = check_data_keys();
       const Status others = check_others ? check_others() : Status();
-      return own.ok() ? others : own;
+      return !own.ok() ? own : !keys.ok() ? keys : others;
     };
     if (keeper) of_store.ask_log_for_room = [this] { keeper->on_pages_growing(); };
     ASSIGN_OR_RETURN(store, PageStore::open(environment, of_store, source));
+    RETURN_IF_ERROR(data_keys.load(directories));
+    encryption_mark->keep(data_keys.encryption().covers_all);
     if (relay)
       relay->serve(
           *server,
           [this, &environment](Bytes request) { return answer_about_settings(environment, request); },
           [this](const std::string& record, Lsn end) { feed->add_backup(record, end); });
     store->serve(*server);
+    options.backup_hooks->serve(environment, of_store, *server);
     server->accept_tunnels();
     return {};
+  }
+
+  Status check_data_keys() {
+    ASSIGN_OR_RETURN(const bool was_damaged, data_keys.save());
+    if (!was_damaged) return {};
+    return error(Code::corrupt, "a data key was damaged or missing, and has been written again");
   }
 
   // Leaves the limit that is in effect in `options`.
@@ -114,7 +130,7 @@ struct Node::Parts {
 
   Result<std::string> answer_about_settings(io::Environment& environment, Bytes request) const {
     if (!request.empty()) {
-      ASSIGN_OR_RETURN(const auto record, log::decode<SettingsRecord>(request, "settings"));
+      ASSIGN_OR_RETURN(const auto record, decode_fields<SettingsRecord>(request, "settings"));
       settings->accept(record, [&](const LogSettings& in_effect) {
         io::run_task(environment, keeper_worker, [&] {
           feed->change(in_effect.archive, in_effect.limit_bytes);
@@ -123,11 +139,23 @@ struct Node::Parts {
         });
       });
     }
-    return log::encode(settings->report());
+    return encode_fields(settings->report());
+  }
+
+  std::unique_ptr<log::Keeper> stop_all_but_the_keeper() {
+    confirming_trust.reset();
+    server.reset();
+    store.reset();
+    relay.reset();
+    if (feed) feed->leave_the_rest();
+    feed.reset();
+    return std::move(keeper);
   }
 
   NodeId store_id{};  // Unless it keeps the log.
   io::Mutex checking_files;
+  DataKeys data_keys;
+  std::optional<EncryptionMark> encryption_mark;
   // Each uses the ones before it. A node has either a keeper and a relay, or a remote source.
   std::unique_ptr<SettingsReplica> settings;
   std::unique_ptr<log::Keeper> keeper;
@@ -157,11 +185,26 @@ Status Node::create(io::Environment& environment, const NodeOptions& options,
     ASSIGN_OR_RETURN(restored,
                      ManifestFiles::read_point(environment.disk(), pages_directory(options.directory)));
   }
-  return log::Keeper::create(environment, keeper_options(options), nodes, start, restored.timeline);
+  RETURN_IF_ERROR(log::Keeper::create(environment, keeper_options(options), nodes, start, restored.timeline));
+  return io::master_keys_of(environment).empty() ? Status()
+                                                 : EncryptionMark(environment, options.directory).save();
+}
+
+Status Node::check_master_key(io::Environment& environment, const std::string& directory) {
+  RETURN_IF_ERROR(io::DataKey::load(environment, log_directory(directory)).status());
+  return io::DataKey::load(environment, pages_directory(directory)).status();
+}
+
+Status Node::check_directory(io::Environment& environment, const NodeOptions& options) {
+  io::Disk& disk = environment.disk();
+  RETURN_IF_ERROR(ManifestFiles::check_format(disk, pages_directory(options.directory)));
+  RETURN_IF_ERROR(check_master_key(environment, options.directory));
+  // Before the keeper gives another's votes, and its log is archived under our name.
+  return options.keepers.empty() ? ManifestFiles::check_owner(disk, store_options(options)) : Status();
 }
 
 Result<std::unique_ptr<Node>> Node::start(io::Environment& environment, const NodeOptions& options) {
-  std::unique_ptr<Node> node(new Node(environment, std::make_unique<Parts>()));
+  std::unique_ptr<Node> node(new Node(environment, std::make_unique<Parts>(environment)));
   RETURN_IF_ERROR(
       io::run_task(environment, keeper_worker, [&] { return node->parts_->open(environment, options); }));
   return node;
@@ -172,6 +215,17 @@ Node::Node(io::Environment& environment, std::unique_ptr<Parts> parts)
 
 Node::~Node() {
   io::run_task(environment_, keeper_worker, [&] { parts_.reset(); });
+}
+
+std::optional<log::KeeperBequest> Node::bequeath(std::unique_ptr<Node> node) {
+  return io::run_task(node->environment_, keeper_worker, [&] {
+    const std::unique_ptr<log::Keeper> keeper = node->parts_->stop_all_but_the_keeper();
+    return keeper ? keeper->bequeath() : std::nullopt;
+  });
+}
+
+void Node::shorten_replay(io::Deadline deadline) {
+  io::run_task(environment_, store_worker, [&] { parts_->store->shorten_replay(deadline); });
 }
 
 bool Node::is_admitted() const {
@@ -185,6 +239,8 @@ std::string Node::archive_trouble() const { return parts_->feed ? parts_->feed->
 io::Address Node::address() const { return parts_->server->address(); }
 NodeId Node::id() const { return parts_->keeper ? parts_->keeper->id() : parts_->store_id; }
 io::ChannelServer& Node::server() const { return *parts_->server; }
+Encryption Node::encryption() const { return parts_->data_keys.encryption(); }
+Status Node::wrap_data_keys() { return parts_->data_keys.save().status(); }
 void Node::set_flusher_paused(bool paused) { parts_->store->set_flusher_paused(paused); }
 
 std::string Node::settings_trouble() const {
@@ -211,6 +267,8 @@ void Node::report(MetricsVisitor& visitor) const {
   parts_->store->report(visitor);
   visitor.gauge("archive_failing", "1 while the archive is full or cannot be written.",
                 archive_trouble().empty() ? 0 : 1);
+  visitor.gauge("encrypted_at_rest", "1 if the log and the pages on this node's disk are encrypted.",
+                encryption().covers_all ? 1 : 0);
   if (!parts_->keeper) return;
   visitor.gauge("log_limit_bytes", "The cluster's limit on the log, as this keeper knows it.",
                 static_cast<double>(parts_->settings->in_effect().limit_bytes));

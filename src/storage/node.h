@@ -1,7 +1,7 @@
 // Node is one storage node: a page store and usually a log keeper, behind one port and in one directory.
 //   N1. Only create() makes a new database. A node that starts on an empty directory takes itself
 //       for a member that has lost its disk, and copies everything from its peers before it votes.
-//   N2. It refuses the directory of another cluster, address or format version, and leaves it as it is.
+//   N2. It refuses the directory of another cluster, address, format version or master key, and leaves it as it is.
 //   N3. The keeper serves the log while the page store is still being opened.
 // It is made and destroyed in a task. The keeper runs on worker 0 and the page store on the others,
 // so that flushing never stands between a commit and its sync.
@@ -21,6 +21,7 @@
 #include "log/protocol/lineage.h"
 #include "storage/common/backup_hooks.h"
 #include "storage/common/store_options.h"
+#include "storage/files/data_keys.h"
 #include "storage/store/store_figures.h"
 
 namespace spillway::storage {
@@ -62,6 +63,8 @@ struct NodeOptions {
   // counts only once it is confirmed (OF3).
   bool trust_disk = false;
 
+  std::optional<log::KeeperBequest> bequest;
+
   // Tests make these small, to reach in milliseconds what otherwise takes gigabytes.
   log::Timing timing;
   size_t log_cache_bytes = log::KeeperOptions().cache_bytes;
@@ -83,8 +86,17 @@ class Node {
   static std::string log_directory(const std::string& directory) { return directory + "/log"; }
   static bool has_unused_log_directory(io::Disk& disk, const std::string& directory);
 
+  // Whether the process has the master key that the directory needs. It changes nothing.
+  static Status check_master_key(io::Environment& environment, const std::string& directory);
+
+  // N2. It changes nothing, so another process may be running there.
+  static Status check_directory(io::Environment& environment, const NodeOptions& options);
   static Result<std::unique_ptr<Node>> start(io::Environment& environment, const NodeOptions& options);
   ~Node();
+  // For a program that is to replace this one. It destroys the node.
+  static std::optional<log::KeeperBequest> bequeath(std::unique_ptr<Node> node);
+  // Before that: flushes until a start would have little log to replay, and keeps it so for a while.
+  void shorten_replay(io::Deadline deadline);
 
   // Any thread may call these. A node is admitted ("up") once a primary has seen it catch up; one
   // without a log, once it has shown that it has all its pages.
@@ -98,6 +110,9 @@ class Node {
   // Why the log cannot be archived. Empty if it can, or need not be.
   std::string archive_trouble() const;
   void report(MetricsVisitor& visitor) const;
+  Encryption encryption() const;
+  // Suspends. Afterwards its directory needs no master key but the current one.
+  Status wrap_data_keys();
   // For a node without a log. None of the keepers that it knows has lately had a primary.
   bool lacks_a_led_keeper() const;
   // Suspends. It takes up those that turn out to be keepers of its log, so nobody need vouch for them.

@@ -47,6 +47,7 @@ void Session::preload() const {
 Status Session::begin(const TransactionOptions& options) {
   if (context_.is_open()) return error(Code::invalid_argument, "a transaction is open already");
   context_.open(options);
+  reader_.drop_rows_without_hints();
   return {};
 }
 

@@ -38,6 +38,19 @@ class Batches {
     clients.join();
   }
 
+  // Each client fetches for several transactions at once, and then runs them. All meet in a few leaves.
+  void run_pipelines(io::Environment& environment, int pipelines) {
+    io::TaskGroup clients(environment);
+    for (int client = 0; client < 12; ++client) {
+      clients.spawn([&] {
+        io::Random random(environment.random());
+        Client writer(*database_, Confirmation::deferred);
+        while (pipelines-- > 0) run_pipeline(writer, random);
+      });
+    }
+    clients.join();
+  }
+
   void check_all() {
     Rows expected;
     for (const auto& [key, versions] : versions_) {
@@ -48,6 +61,7 @@ class Batches {
 
  private:
   using Value = std::optional<std::string>;
+  using Writes = std::map<std::string, Value>;
   static constexpr uint64_t row_count = 6000;
 
   Value value_after(uint64_t commit, const std::string& key) {
@@ -60,20 +74,41 @@ class Batches {
     return key_of(random.below(1'000'000)) + std::string(random.below(900), 'v');
   }
 
-  Status change(size_t count, io::Random& random) {
-    std::map<std::string, Value> written;
+  static Writes choose_rows(size_t count, io::Random& random, std::vector<TreeKey>& keys) {
+    Writes written;
     while (written.size() < count) written[key_of(random.below(row_count))];
-    std::vector<TreeKey> keys;
     for (const auto& [key, value] : written) keys.push_back({first_tree, key});
+    return written;
+  }
 
+  void run_pipeline(Client& writer, io::Random& random) {
+    std::vector<TreeKey> keys;
+    std::vector<Writes> transactions(2 + random.below(6));
+    for (Writes& written : transactions) written = choose_rows(2, random, keys);
+    writer.start().fetch(keys);
+    writer.rollback();
+    for (Writes& written : transactions) {
+      const Status status = change(writer, written, {}, random);
+      EXPECT_TRUE(status.ok() || status.is(Code::conflict)) << status.message();
+      writer.rollback();
+    }
+  }
+
+  Status change(size_t count, io::Random& random) {
+    std::vector<TreeKey> keys;
+    Writes written = choose_rows(count, random, keys);
     Client writer(*database_, Confirmation::deferred);
+    return change(writer, written, keys, random);
+  }
+
+  Status change(Client& writer, Writes& written, std::span<const TreeKey> keys, io::Random& random) {
     writer.start(random.chance(0.8) ? Isolation::read_committed : Isolation::snapshot);
     // With a lock, its view shows all commits so far.
     RETURN_IF_ERROR(writer.lock_key(first_tree, fmt::format("lock {}", random.next())));
     ASSIGN_OR_RETURN(const View view, writer.view());
     const uint64_t seen = commits_;
     if (random.chance(0.3)) CHECK_OK(io::sleep_for(5ms));
-    writer.fetch_to_change(keys);
+    if (!keys.empty()) writer.fetch_to_change(keys);
     if (random.chance(0.3)) CHECK_OK(io::sleep_for(5ms));
     for (auto& [key, value] : written) {
       std::string old;
@@ -112,6 +147,24 @@ TEST_P(RandomUncachedRows, AreNeverOlderOrNewerThanTheirReaderMaySee) {
       });
       batches.check_all();
       EXPECT_GT(database.metric("uncached_reads_total"), 1000);
+      database.crash();
+      database.recover();
+      batches.check_all();
+    });
+  });
+}
+
+TEST_P(RandomUncachedRows, AreRightForTheLaterTransactionsOfAPipeline) {
+  io::Simulation simulation(GetParam());
+  simulation.run([&] {
+    const SimulatedMemoryNodes memory(simulation, test_cluster, 2);
+    io::Machine& primary = simulation.add_machine("primary", 3);
+    primary.run([&] {
+      TestDatabase database(primary, {.frames = 32, .memory_nodes = memory.members()});
+      Batches batches(database);
+      batches.run_pipelines(primary, 1000);
+      batches.check_all();
+      EXPECT_GT(database.metric("uncached_reads_total"), 50);
       database.crash();
       database.recover();
       batches.check_all();

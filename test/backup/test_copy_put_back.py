@@ -7,7 +7,7 @@ import pytest
 from harness import eventually, run_spillway
 from harness.operators_word import up_on_trust
 
-from .tools import is_archived, restore_and_ask
+from .tools import is_archived, restore_and_ask, unpacked
 
 BOOKS = "SELECT memo FROM entry"
 
@@ -73,7 +73,7 @@ def test_a_restore_does_not_guess_which_continuation_is_wanted(ledger, tmp_path)
     correct_the_books(ledger, archive, "111111.11")
 
     refusal = restore_and_ask(BOOKS, *source)[0].stderr
-    unwanted = next(file for file in archive.glob("*/*/*") if b"999999.99" in file.read_bytes()).name.split("-")[3]
+    unwanted = next(file for file in archive.glob("*/*/*") if b"999999.99" in unpacked(file.read_bytes())).name.split("-")[3]
     assert "continued twice" in refusal and unwanted in refusal
     for file in archive.glob(f"*/*/*{unwanted}*"):
         file.unlink()

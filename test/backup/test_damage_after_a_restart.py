@@ -17,7 +17,7 @@ def test_a_restore_refuses_a_damaged_first_file_after_a_restart(start_cluster, t
     cluster.sql("INSERT INTO entry VALUES (1)")
     let_the_archive_catch_up(cluster, "database-0", ["storage-0"])
     cluster.run("down")
-    newest = max(tmp_path.glob("archive/*/*/*.v3"))
+    newest = max(tmp_path.glob("archive/*/*/*.v4"))
     newest.write_bytes(spoil(newest.read_bytes()))
     done, rows = restore_and_ask("SELECT id FROM entry", "--from", tmp_path / "backup",
                                  "--from-archive", tmp_path / "archive", "--accept-archive-end")

@@ -202,7 +202,7 @@ def test_a_new_archive_does_not_miss_backups_that_have_expired(start_cluster, tm
         cluster.run("backup", "--to", tmp_path / f"daily/{day}")
         assert expire_in(tmp_path / "daily", tmp_path / "old").returncode == 0
     cluster.run("configure", "--archive", tmp_path / "new")
-    eventually(lambda: len(records_of(tmp_path / "new", tmp_path / "daily")) == 9 and any(tmp_path.glob("new/*/*/*.v3")))
+    eventually(lambda: len(records_of(tmp_path / "new", tmp_path / "daily")) == 9 and any(tmp_path.glob("new/*/*/*.v4")))
     assert expire_in(tmp_path / "daily", tmp_path / "new").returncode == 0
     wait_for_records(tmp_path / "new", tmp_path / "daily")
 

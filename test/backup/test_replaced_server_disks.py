@@ -73,7 +73,7 @@ def test_a_lost_file_and_a_damaged_one_in_a_local_directory_are_made_again(start
     cluster.run("backup", "--to", tmp_path / "monday")
     cluster.sql(f"CREATE TABLE entry AS SELECT id, {noise(3000)} FROM generate_series(1, 10000) id")
     let_the_archive_catch_up(cluster, "database-0", ["storage-0", "storage-1", "storage-2"])
-    lost, damaged, _ = tmp_path.glob(f"archive/*/*/{0:016x}*.v3")
+    lost, damaged, _ = tmp_path.glob(f"archive/*/*/{0:016x}*.v4")
     lost.unlink()
     with damaged.open("r+b") as file:
         file.seek(damaged.stat().st_size // 2)

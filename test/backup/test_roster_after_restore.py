@@ -1,4 +1,4 @@
-"""docs/guide/backup.md, steps 4 and 5, on database machines that keep their directories, and the roster in them (K7)."""
+"""The restore of docs/guide/backup.md, on database machines that keep their directories, and the roster in them (K7)."""
 import shutil
 
 from harness import eventually

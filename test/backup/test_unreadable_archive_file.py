@@ -6,7 +6,7 @@ import pytest
 
 from harness import eventually
 
-from .tools import restore_and_ask
+from .tools import restore_and_ask, unpacked
 
 
 def overwrite(file):
@@ -28,7 +28,7 @@ def test_two_intact_copies_of_the_archive_are_enough(start_cluster, tmp_path, ha
     cluster = start_cluster(memory_nodes=0, standbys=0, archive=archive)
     cluster.run("backup", "--to", backup)
     cluster.sql("CREATE TABLE entry (memo text); INSERT INTO entry VALUES ('paid in full')")
-    files = lambda: sorted(file for file in archive.glob("*/*/*") if b"paid in full" in file.read_bytes())
+    files = lambda: sorted(file for file in archive.glob("*/*/*") if b"paid in full" in unpacked(file.read_bytes()))
     eventually(lambda: len(files()) == 3)
     cluster.run("down")
 

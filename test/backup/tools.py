@@ -1,12 +1,28 @@
+import contextlib
 import json
+import re
 import shutil
+
+import zstandard
 
 from harness import Cluster, eventually, run_spillway
 from harness.machines import DATABASE, KEEPERS
 
 
+def frames_in(content):
+    """The offset of each frame of Zstandard in a file, and what it holds."""
+    for frame in re.finditer(re.escape(zstandard.FRAME_HEADER), content):
+        with contextlib.suppress(zstandard.ZstdError):
+            yield frame.start(), zstandard.ZstdDecompressor().decompressobj().decompress(content[frame.start():frame.start() + (1 << 18)])
+
+
+def unpacked(content):
+    """A file's bytes, and then all that is compressed in it."""
+    return content + b"".join(frame for _, frame in frames_in(content))
+
+
 def is_archived(directory, text):
-    return any(text.encode() in file.read_bytes() for file in directory.rglob("*") if file.is_file())
+    return any(text.encode() in unpacked(file.read_bytes()) for file in directory.rglob("*") if file.is_file())
 
 
 def restore_and_ask(question, *flags):

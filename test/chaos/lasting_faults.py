@@ -23,7 +23,7 @@ def _flip_bits(pid, capacity, pattern, bit):
     with open(f"/proc/{pid}/maps") as maps, open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for span, rights, *_ in map(str.split, maps.readlines()):
             start, end = (int(bound, 16) for bound in span.split("-"))
-            if rights == "rw-p" and 0.75 * capacity <= end - start <= 2 * capacity:
+            if rights.startswith("rw") and 0.75 * capacity <= end - start <= 2 * capacity:
                 memory.seek(start)
                 for match in re.finditer(pattern, memory.read(end - start)):
                     memory.seek(start + match.end() - 1)

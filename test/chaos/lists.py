@@ -20,6 +20,7 @@ APPEND_A_STRANGER = [f"UPDATE list_{table} SET items = items || ' -1' WHERE id %
 
 def create_tables(dsns):
     connection = Connection.to_leader(dsns)
+    connection.run([f"DROP TABLE IF EXISTS wide, {', '.join(f'list_{table}' for table in range(TABLES))}"])
     for table in range(TABLES):
         connection.run([f"CREATE TABLE list_{table} {_COLUMNS}"])
         for first in range(0, KEYS * _SPACING // TABLES, 2000):

@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import random
 import re
+import sys
 import time
 
 from . import (
@@ -63,10 +64,20 @@ class Trial:
         self.stops_of_gateways = []  # From when to when all were stopped on purpose.
 
     def load(self):
-        lists.create_tables(self._dsns)
-        self.ledger.load()
+        try:
+            self._load_lists_and_ledger()
+        except (Refused, RuntimeError) as failure:
+            # A starved machine may change its primary, and a load cannot go on after that. Nothing is recorded yet.
+            if not re.search("no longer leads|has been superseded|its session was lost", str(failure)):
+                raise
+            print(f"loading once more, since the primary has changed: {failure}", file=sys.stderr)
+            self._load_lists_and_ledger()
         for name in self._workloads:
             self._ask_leader(WORKLOADS[name].create_tables)
+
+    def _load_lists_and_ledger(self):
+        lists.create_tables(self._dsns)
+        self.ledger.load()
 
     @contextlib.contextmanager
     def recording(self, seed, large_commits=True):

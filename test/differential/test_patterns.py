@@ -58,6 +58,16 @@ def test_which_match_is_taken_and_how_it_is_divided(twins, seed):
     compare_all(twins, queries)
 
 
+def test_edges_of_words(twins, seed):
+    random = Random(seed)
+    queries = []
+    for _ in range(500):
+        pattern = quoted("".join(random.choices([r"\y", r"\y", "a", "a*", "(.*)", "(a|-)+?", r"(\y|b)", "_"], k=random.randint(1, 4))))
+        texts = ", ".join(quoted("".join(random.choices("aab_1 -", k=random.randrange(7)))) for _ in range(8))
+        queries.append(f"SELECT t, t ~ {pattern}, regexp_replace(t, {pattern}, '<\\&:\\1>', 'g') FROM unnest(ARRAY[{texts}]) t")
+    compare_all(twins, queries)
+
+
 def test_long_texts_and_deep_patterns_are_divided(twins):
     compare_all(twins, ["SELECT md5(regexp_replace(repeat('<a>b', 50000), '<(.*?)>', '\\1', 'g'))",
                         "SELECT md5(regexp_match(repeat('ab,', 100000), '^((a|b)*,)*(.*)$')::text)",

@@ -7,6 +7,11 @@ import pytest
 from .twins import Statement
 
 
+def test_a_probe_finds_only_the_timeout_that_can_be_set(twins):
+    twins.check("SELECT current_setting('transaction_timeout', true), current_setting('idle_in_transaction_session_timeout', true)")
+    twins.spillway.execute("SET transaction_timeout = 0")  # As a dump of PostgreSQL 17 does.
+
+
 def test_set_config_changes_the_time_zone_for_the_rest_of_its_statement(twins):
     twins.check("SET TIME ZONE 'UTC'")
     twins.check("CREATE TABLE t (at timestamptz)")

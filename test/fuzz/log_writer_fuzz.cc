@@ -13,7 +13,7 @@ const log::Members nodes{{"a", 1}, {"b", 1}, {"c", 1}, {"d", 1}};
 void hold_election(Decoder& in, log::Election& election) {
   while (!in.at_end() && !election.mandate()) {
     const io::Address& node = nodes[in.get<uint8_t>() % nodes.size()];
-    Result<log::Ballot> ballot = log::decode<log::Ballot>(in.get_raw(in.get<uint16_t>()), "ballot");
+    Result<log::Ballot> ballot = decode_fields<log::Ballot>(in.get_raw(in.get<uint16_t>()), "ballot");
     if (!ballot.ok()) {
       election.on_disconnect(node);
       continue;
@@ -32,7 +32,8 @@ void replicate(Decoder& in, const log::Mandate& mandate) {
     const auto choice = in.get<uint8_t>();
     const io::Address& node = nodes[choice % nodes.size()];
     const Lsn durable_before = tracker.durable();
-    if (const auto report = log::decode<log::Report>(in.get_raw(in.get<uint16_t>()), "report"); report.ok()) {
+    if (const auto report = decode_fields<log::Report>(in.get_raw(in.get<uint16_t>()), "report");
+        report.ok()) {
       tracker.on_report(node, *report, {}).ignore();
     } else if (choice < 64) {
       tracker.begin_replacement(node, nodes[choice / nodes.size() % nodes.size()]).ignore();

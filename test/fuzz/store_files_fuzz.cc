@@ -37,7 +37,8 @@ void read_backup_file(Bytes body) {
   if (const Result<BackupLabel> label = BackupLabel::decode(file); label.ok())
     CHECK(encode_fields(*label) == body);
   BackupPlan::decode(file).status().ignore();
-  Piece::decode(file, {.layout = layout}, {}).status().ignore();
+  std::string piece(file);
+  Piece::decode(piece, {.layout = layout}, {}, {}).status().ignore();
 }
 
 void read_archive(Bytes bytes) {

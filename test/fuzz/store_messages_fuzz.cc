@@ -44,7 +44,7 @@ void decode_reply(io::Environment& environment, const io::Message& message) {
       placement.ok()) {
     use_placement(*placement);
   }
-  if (const Result<RedoReply> reply = log::decode<RedoReply>(message.payload, "excerpt"); reply.ok()) {
+  if (const Result<RedoReply> reply = decode_fields<RedoReply>(message.payload, "excerpt"); reply.ok()) {
     const auto file = *BlockFile::open(environment, "", Layout::tiny().block_bytes);
     ExtentTable table({.layout = Layout::tiny()}, {}, {}, *file);
     table.restart_at({});

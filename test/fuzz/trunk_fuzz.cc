@@ -7,6 +7,7 @@
 
 #include "fuzz.h"
 #include "pgwire/testing/test_gateway.h"
+#include "pgwire/trunk/call.h"
 #include "pgwire/trunk/outcome.h"
 
 namespace spillway {
@@ -36,6 +37,11 @@ void fuzz(Bytes input) {
   check_round_trip(input, trunk::take_gateway_frame, trunk::put_gateway_frame);
   check_round_trip(input, trunk::take_primary_frame, trunk::put_primary_frame);
   trunk::Outcome::decode(input);
+  std::string call;
+  std::string room;
+  trunk::expand_call(input, room);
+  trunk::put_call(call, input);
+  CHECK(call.size() > trunk::max_call_bytes || trunk::expand_call(call, room) == input);
   pgwire::with_server({}, [&](pgwire::TestServer& server) {
     pgwire::TestGateway gateway(server);
     pgwire::TestClient bystander = server.log_in();

@@ -47,7 +47,7 @@ void fuzz(Bytes input) {
   append_binary(type, value, binary);
   for (const Value again : {parse_text(type, text, time, arena), parse_binary(type, binary, arena)}) {
     // A json has no order, and is nothing but its text.
-    CHECK(type.id == TypeId::json || compare(type, value, again) == 0);
+    CHECK(lacks_equality(type.id) || compare(type, value, again) == 0);
     CHECK(text_of(type, again, time) == text);
   }
 }

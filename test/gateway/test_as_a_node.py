@@ -38,6 +38,16 @@ def test_status_lists_gateways_from_etcd_until_they_leave(start_cluster):
     assert status()["health"] == "degraded"
 
 
+def test_up_adds_gateways_to_a_cluster_that_runs(start_cluster):
+    cluster = start_cluster(gateways=0, standbys=0)
+    for _ in range(2):
+        done = run_spillway("up", "--dir", cluster.directory, "--gateways", "1", "--gateway-workers", "1")
+        assert "keeps the settings" not in done.stderr
+        assert [node["name"] for node in cluster.nodes("gateway")] == ["gateway-0"]
+    with psycopg.connect(done.stdout.splitlines()[-1]) as connection:
+        assert one(connection, "SELECT pg_backend_pid()") >= 2**30
+
+
 def test_a_node_with_a_role_file_from_before_gateways_serves_and_says_why_it_takes_none(start_cluster):
     cluster = start_cluster(gateways=1, standbys=0)
     words, key = command_line_of(cluster, "database-0"), cluster.directory / "credentials" / "database.key"

@@ -229,3 +229,10 @@ def test_clients_outlive_a_restart_of_all_nodes_but_not_a_log_that_has_gone_back
         cluster.up()
         assert payer.outcome() == ["57P01", "closed"]
     assert postings(cluster) == 0
+
+
+def test_a_session_whose_temporary_table_is_gone_outlives_a_switchover(cluster):
+    with connect_through(cluster) as client:
+        client.execute("CREATE TEMPORARY TABLE staging (amount int) ON COMMIT DROP")
+        with Fault(cluster, "switchover"):
+            assert state_of(client, "SELECT 1") is None

@@ -15,7 +15,8 @@ KEEPERS, SERVERS, DATABASE, ETCD = (1, 2, 3), (51, 52, 53), 40, 99
 
 
 class Machines:
-    def __init__(self, directory, cleanup):
+    def __init__(self, directory, cleanup, program=SPILLWAY):
+        self.program = program
         self.directory, self._cleanup, self._ports = directory, cleanup, cleanup.enter_context(PortBlock())
         self.config, self.processes = directory / "spillway.toml", {}
         self.servers = "spillway://" + self.addresses(SERVERS)
@@ -64,7 +65,7 @@ class Machines:
         return run_spillway(*self._words(role, number, flags), check=check)
 
     def start(self, role, number, *flags):
-        self._start(number, [SPILLWAY, *self._words(role, number, flags)])
+        self._start(number, [self.program, *self._words(role, number, flags)])
 
     def start_etcd(self):
         self._start(ETCD, ["etcd", "--data-dir", self.directory / "etcd", "--logger=zap", "--log-level=error",

@@ -6,7 +6,7 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can cut lin
 
 
 def known_bug(bug, case=None, strict=True):
-    """The test shows an entry of docs/known-issues.md, or one of the README's limits, so it is expected to fail.
+    """The test shows an entry of docs/known-issues.md, or one of docs/limits.md, so it is expected to fail.
 
     `case` is the id of the one set of parameters that fails. Passing counts as a failure, so that a fix cannot leave
     the mark behind, unless the test depends on timing and says `strict=False`."""

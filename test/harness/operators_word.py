@@ -1,4 +1,4 @@
-"""Giving a flag that counts for one start, such as --trust-disk, as docs/guide/operating.md tells."""
+"""Giving a flag that counts for one start, such as --trust-disk, as docs/guide/storage-recovery.md tells."""
 import json
 from concurrent.futures import ThreadPoolExecutor
 

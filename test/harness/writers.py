@@ -1,5 +1,6 @@
 """Clients that keep writing while a test breaks things, and remember what was acknowledged."""
 import itertools
+import random
 
 import psycopg
 
@@ -7,11 +8,12 @@ from .background import Background
 from .waiting import eventually
 
 
-def load_cold_table(cluster, rows):
-    """The table `cold`, with rows of a kilobyte that nobody changes."""
+def load_cold_table(cluster, rows, is_random=False):
+    """The table `cold`, with rows of a kilobyte that nobody changes. Only random ones do not shrink on disk, or in a full memory node."""
+    draws = random.Random(1)
     cluster.sql("CREATE TABLE cold (id int PRIMARY KEY, filler text)")
     with cluster.connect() as connection, connection.cursor().copy("COPY cold FROM STDIN") as copy:
-        copy.write("".join(f"{id}\t{'x' * 1000}\n" for id in range(rows)))
+        copy.write("".join(f"{id}\t{draws.randbytes(500).hex() if is_random else 'x' * 1000}\n" for id in range(rows)))
 
 
 def ids_in(cluster):

@@ -1,5 +1,5 @@
 """Former keepers on old copies have elected a primary while everybody who knew better was silent. It stops as soon as one of
-those is back, and the operator chooses a log as "Two logs" in docs/guide/operating.md tells."""
+those is back, and the operator chooses a log as "Two logs" in docs/guide/storage-recovery.md tells."""
 import contextlib
 import shutil
 

@@ -1,5 +1,6 @@
 """What the fixtures hold. To make one of a build, as root: cd test; SPILLWAY=PROGRAM python3 -m old_data.fixture COMMIT killed|stopped"""
 import json
+import shutil
 import signal
 import sys
 import tarfile
@@ -8,6 +9,7 @@ import time
 from datetime import datetime, timezone
 from pathlib import Path
 
+from backup.tools import unpacked
 from harness import Cluster, eventually
 from harness.rig import private_network
 
@@ -58,11 +60,12 @@ def write(directory):
             cluster.run("down")
             cluster.up()
             eventually(lambda: cluster.status()["health"] == "healthy")
-        eventually(lambda: sum(b"the end of stage archive" in file.read_bytes() for file in directory.glob("archive/*/*/*")) == 3)
+        eventually(lambda: sum(b"the end of stage archive" in unpacked(file.read_bytes()) for file in directory.glob("archive/*/*/*")) == 3)
         if sys.argv[2] == "killed":  # So that there is log to replay.
             for node in cluster.nodes("standby") + cluster.nodes("storage") + cluster.nodes("primary"):
                 cluster.signal(node["name"], signal.SIGKILL)
         cluster.run("down")
+        shutil.rmtree(cluster.directory / "programs", ignore_errors=True)  # Or a later release would run this one.
         (directory / "rounds.json").write_text(json.dumps(rounds))
         with tarfile.open(HERE / f"{sys.argv[1]}-{sys.argv[2]}.tar.xz", "w:xz", preset=9) as fixture:
             fixture.add(directory / "times.json", "times.json")

@@ -24,7 +24,7 @@ def test_the_starting_marks_lie_after_the_log_of_the_earlier_version(old):
         archive.mkdir()
         cluster.up()
         eventually(lambda: len(marks()) >= 3)
-        first_log = min(int(file.name[:16], 16) for file in eventually(lambda: list(archive.glob("*/*/*.v3"))))
+        first_log = min(int(file.name[:16], 16) for file in eventually(lambda: list(archive.glob("*/*/*.v4"))))
         assert min(marks()) > max(old_log, first_log)
 
 
@@ -45,11 +45,11 @@ def test_a_keeper_that_has_copied_the_old_log_lets_none_of_it_expire(old):
         for first in range(0, 14_000, 1000):
             cluster.sql(f"INSERT INTO filler SELECT id, {noise(3000)} FROM generate_series({first}, {first + 999}) id")
         cluster.run("backup", "--to", daily / "new")
-        log = set(archive.glob("*/*/*.v3"))
+        log = set(archive.glob("*/*/*.v4"))
 
         expiry = ("expire-backups", "--in", daily, "--keep", "1", "--archive", archive)
         assert "--forget unrecorded" in run_spillway(*expiry, check=False).stderr
-        assert log <= set(archive.glob("*/*/*.v3"))
+        assert log <= set(archive.glob("*/*/*.v4"))
         run_spillway(*expiry, "--forget", "unrecorded")
-        assert not log <= set(archive.glob("*/*/*.v3"))
+        assert not log <= set(archive.glob("*/*/*.v4"))
         run_spillway(*expiry)

@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 
+from backup.tools import frames_in, unpacked
 from harness import Cluster, Writers, eventually, ids_in, run_spillway
 
 
@@ -42,7 +43,7 @@ def ids_restored(backup, archive, moment):
 def wait_until_archived(cluster, archive, mark):
     """Returns a moment by which all that was acknowledged before the call had been archived."""
     cluster.sql(f"CREATE TABLE {mark} (id int)")
-    eventually(lambda: any(mark.encode() in file.read_bytes() for file in archive.glob("*/*/*")))
+    eventually(lambda: any(mark.encode() in unpacked(file.read_bytes()) for file in archive.glob("*/*/*")))
     return time.time()
 
 
@@ -76,8 +77,11 @@ def test_the_archive_outlasts_every_node_that_wrote_it(start_cluster, tmp_path):
 
 
 def damage_row(node_directory, memo):
-    file = next(file for file in sorted(node_directory.iterdir()) if memo in file.read_bytes())
-    file.write_bytes(file.read_bytes().replace(memo, memo.upper()))
+    file = next(file for file in sorted(node_directory.iterdir()) if memo in unpacked(file.read_bytes()))
+    content = bytearray(file.read_bytes())
+    for offset in [offset for offset, frame in frames_in(content) if memo in frame]:
+        content[offset + 10] ^= 0x20
+    file.write_bytes(content)
 
 
 def test_damage_to_the_archive_is_covered_by_another_copy_or_refused(start_cluster, tmp_path):
@@ -90,7 +94,7 @@ def test_damage_to_the_archive_is_covered_by_another_copy_or_refused(start_clust
     for id, memo in enumerate(memos):  # Each in a chunk of its own, on every node.
         cluster.sql("INSERT INTO entry VALUES (%s, %s)", (id, memo.decode()))
         for node in nodes:
-            eventually(lambda: any(memo in file.read_bytes() for file in node.iterdir()))
+            eventually(lambda: any(memo in unpacked(file.read_bytes()) for file in node.iterdir()))
     end = wait_until_archived(cluster, archive, "after_the_last_row")
     cluster.run("down")
 

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from backup.tools import unpacked
 from harness import SPILLWAY, Cluster, Writers, eventually, ids_in, run_spillway
 
 
@@ -40,7 +41,7 @@ def test_an_archive_restores_to_the_moment_before_a_mistake(start_cluster, tmp_p
     cluster.run("backup", "--to", tmp_path / "backup")
     with Writers(cluster) as writers:
         writers.make_progress(500)
-    archived = lambda: b"".join(file.read_bytes() for file in tmp_path.glob("archive/*/*/*"))
+    archived = lambda: b"".join(unpacked(file.read_bytes()) for file in tmp_path.glob("archive/*/*/*"))
     cluster.sql("INSERT INTO entry VALUES (-1, 'the last good row')")
     eventually(lambda: b"the last good row" in archived())
     [(moment,)] = cluster.sql("SELECT now()::text")

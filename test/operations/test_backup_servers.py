@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from backup.tools import unpacked
 from harness import SPILLWAY, eventually, run_spillway
 from harness.machines import DATABASE, KEEPERS, SERVERS, Machines, add_rows, create_cluster
 
@@ -43,7 +44,7 @@ def test_a_backup_to_servers_survives_faults_and_restores_onto_another_number_of
     assert "on top of monday" in machines.operate("backup", "--to", f"{daily}/tuesday", "--incremental").stdout
     assert sum(size_of(machines.disk(number) / "daily/tuesday") for number in SERVERS) < sum(shares) / 10
     machines.sql("INSERT INTO entry VALUES (-1, 'only in the archive')")
-    eventually(lambda: any(b"only in the archive" in file.read_bytes() for file in machines.directory.glob("5?/archive/*/*/*")))
+    eventually(lambda: any(b"only in the archive" in unpacked(file.read_bytes()) for file in machines.directory.glob("5?/archive/*/*/*")))
     [(moment,)] = machines.sql("SELECT now()::text")
     machines.sql("DROP TABLE entry")
     assert "without a gap" in machines.operate("check-backup", "--from", f"{daily}/tuesday", "--from-archive", archive).stdout

@@ -65,6 +65,17 @@ def test_a_slot_waits_for_a_writer_in_a_schema_that_nobody_sees_yet(books):
     assert fed(books, "new", "q") == []
 
 
+def test_a_shared_addition_is_fed_with_its_commit_and_waited_for_by_a_new_slot(books):
+    books.sql("ALTER TABLE u ADD balance bigint; INSERT INTO u VALUES (7, 0)")
+    with books.connect() as writer:
+        writer.execute("SET spillway.shared_additions = on")
+        writer.execute("BEGIN; UPDATE u SET balance = balance + 1 WHERE id = 7")
+        books.sql("CREATE PUBLICATION q FOR TABLE u, last_word")
+        run_beside(books, MAKE_SLOT.format("new"), writer, "COMMIT")
+    assert fed(books, "new", "q") == []
+    assert fed(books) == [["N7"], ["N7"]]
+
+
 @pytest.mark.parametrize("work", ["INSERT INTO u VALUES (1)", "CREATE PUBLICATION q FOR TABLE t"])
 def test_a_transaction_that_has_written_makes_no_slot(books, work):
     with pytest.raises(psycopg.errors.ActiveSqlTransaction):

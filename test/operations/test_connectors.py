@@ -9,16 +9,12 @@ import pytest
 from chaos.connection import Refused
 from chaos.feed import Consumer
 from harness import Cluster, eventually
-from postgres import Postgres
+from postgres import Publisher
 
 PREPARE = ["CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE unpublished (id int); CREATE PUBLICATION p FOR TABLE t",
            "SELECT pg_create_logical_replication_slot('s', 'pgoutput')"]
 EMIT = "SELECT pg_logical_emit_message(true, 'outbox', {})"
 WITH_MESSAGES = ", messages 'true'"
-
-
-class Publisher(Postgres):
-    SETTINGS = Postgres.SETTINGS | {"wal_level": "logical"}
 
 
 def run(dsn, *statements):

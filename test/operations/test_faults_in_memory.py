@@ -71,7 +71,7 @@ def test_a_release_deposes_no_primary_that_it_merely_cannot_find(machines, absen
     update_after_a_flip(machines, TWO_BITS)
     page, epoch = quarantined_page(machines), machines.status()["epoch"]
     machines.processes[absent].send_signal(signal.SIGSTOP)
-    with subprocess.Popen([SPILLWAY, "release-page", "--config", machines.config, "--page", page]) as release:
+    with subprocess.Popen([SPILLWAY, "release-page", "--config", machines.config, "--page", page, "--accept-loss"]) as release:
         with contextlib.suppress(subprocess.TimeoutExpired):
             release.wait(7)  # Longer than a failover.
         machines.processes[absent].send_signal(signal.SIGCONT)
@@ -107,6 +107,26 @@ def test_a_release_does_not_keep_damage_beside_an_update_in_silence(machines):
     update_after_a_flip(machines, TWO_BITS, ", body = 'new'", tag="tag")
     release = machines.operate("release-page", "--page", quarantined_page(machines), check=False)
     assert release.returncode == 1 or machines.sql("SELECT tag FROM doc WHERE id = 1") == [("the revision 2 of it",)]
+
+
+def test_a_release_names_a_row_that_was_computed_from_the_damage_although_the_update_overwrote_that(machines):
+    update_after_a_flip(machines, TWO_BITS, tag="translate(tag, '0123', '5678')")
+    assert machines.sql("SELECT tag FROM doc WHERE id = 1") == [("the revision 6 of it",)]  # It should be 7.
+    page = quarantined_page(machines)
+    refusal = machines.operate("release-page", "--page", page, check=False)
+    assert refusal.returncode == 1 and "the rows from the first to before id" in refusal.stderr
+    assert "Audit it" in machines.operate("release-page", "--page", page, "--accept-loss").stdout
+    assert machines.sql("SELECT count(*) FROM doc") == [(1000,)]
+
+
+def test_a_release_names_a_row_that_was_deleted_because_of_the_damage(machines):
+    machines.sql("CREATE TABLE doc (id int PRIMARY KEY, tag text)")
+    machines.sql("INSERT INTO doc VALUES (1, 'the revision 2 of it'), (2, 'a bystander')")
+    machines.operate("verify")
+    flip(machines, "the revision 2 of it", 13, TWO_BITS)
+    machines.sql("DELETE FROM doc WHERE tag LIKE '% 1 %'")
+    refusal = machines.operate("release-page", "--page", quarantined_page(machines), check=False)
+    assert refusal.returncode == 1 and "the rows from the first to the last" in refusal.stderr
 
 
 @pytest.mark.parametrize("flag", ["--accept-loss", "--discard-rows"])
@@ -148,6 +168,18 @@ def test_no_old_definition_comes_back_with_a_leaf_of_the_catalog(machines, bits,
     lose_the_cache(machines)
     machines.operate("release-page", "--page", page, "--without-proof")
     assert machines.sql(name) == [("renamed",)]
+
+
+def test_a_cached_leaf_of_the_catalog_is_taken_only_on_the_operators_word_and_without_a_failover(machines):
+    machines.sql("CREATE TABLE doc (id int PRIMARY KEY, a_column_to_look_for text)")
+    machines.operate("verify")
+    flip(machines, "a_column_to_look_for", 5, TWO_BITS)
+    machines.sql("ALTER TABLE doc ADD another int")
+    page, epoch = quarantined_page(machines), machines.status()["epoch"]
+    refusal = machines.operate("release-page", "--page", page, "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "--without-proof" in refusal.stderr
+    assert "Audit the definitions" in machines.operate("release-page", "--page", page, "--without-proof").stdout
+    assert machines.sql("SELECT count(another) FROM doc") == [(0,)] and machines.status()["epoch"] == epoch
 
 
 def test_a_definition_outlasts_damage_that_its_change_keeps(machines):

@@ -11,7 +11,7 @@ def disk_bytes(node):
 def test_dropping_a_table_shrinks_the_files_of_every_store(start_cluster):
     cluster = start_cluster()
     cluster.sql("CREATE TABLE kept (id int PRIMARY KEY); INSERT INTO kept VALUES (1)")
-    load_cold_table(cluster, 60_000)
+    load_cold_table(cluster, 60_000, is_random=True)
     stores = cluster.nodes("storage")
     eventually(lambda: all(disk_bytes(store) > 60_000_000 for store in stores))
 

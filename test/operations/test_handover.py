@@ -76,6 +76,61 @@ def test_so_does_a_gateway_that_reaches_only_the_standby():
         assert "has no clients" in eventually(lambda: cluster.status()["handover"])
 
 
+def come_from(host):
+    """Within a private_network: later connections to the nodes have this source, as if from another machine."""
+    subprocess.run(["ip", "route", "replace", "local", "127.0.0.1", "dev", "lo", "src", host, "table", "local"], check=True)
+
+
+@contextlib.contextmanager
+def at_work(sessions):
+    """Each keeps asking until it fails. The end lifts all filters, since some may be waiting behind one."""
+    def work():
+        with contextlib.suppress(psycopg.Error), unused.pop() as session:
+            while not workers.stopping.wait(0.05):
+                session.execute("SELECT 1")
+                rounds[session] += 1
+
+    unused, rounds = list(sessions), dict.fromkeys(sessions, 0)
+    with (workers := Background(work, len(sessions))):
+        try:
+            eventually(lambda: min(rounds.values()) > 20)
+            yield
+        finally:
+            filter_packets("")
+
+
+@needs_root
+@pytest.mark.parametrize("lost, kept", [(8, 1), (2, 8)])
+def test_clients_that_no_longer_reach_the_primary_move_it_only_if_they_were_most(lost, kept):
+    with private_network(), Cluster(gateways=None) as cluster:
+        old, standby, epoch = cluster.primary(), cluster.nodes("standby")[0], cluster.status()["epoch"]
+        sessions = [cluster.connect() for _ in range(kept)]
+        come_from("127.0.0.9")
+        with at_work(sessions + [cluster.connect() for _ in range(lost)]):
+            filter_packets(f"ip saddr 127.0.0.9 tcp dport {port_of(old)} drop\n")
+            with calling(cluster, standby) as answers:
+                if lost > kept:
+                    eventually(lambda: "welcome" in answers)
+                else:
+                    time.sleep(LONGER_THAN_A_HANDOVER_S)
+        assert cluster.status()["epoch"] == epoch + (lost > kept)
+
+
+@needs_root
+def test_so_does_a_gateway_that_had_most_clients_although_a_monitor_goes_on():
+    group = 47_000
+    with private_network(), Cluster(gateways=1) as cluster:
+        old = cluster.primary()
+        monitor = psycopg.connect(cluster.dsn, host="127.0.0.1", port=port_of(old), autocommit=True)
+        cluster.kill("gateway-0")
+        come_from("127.0.0.9")
+        subprocess.run([SPILLWAY, "up", "--dir", cluster.directory], group=group, check=True, capture_output=True)
+        with at_work([monitor] + [cluster.connect() for _ in range(8)]):
+            filter_packets(f"meta skgid {group} tcp dport {old['address'].rsplit(':', 1)[1]} drop\n")
+            eventually(lambda: [node["name"] for node in cluster.nodes("primary")] not in ([], [old["name"]]))
+        assert cluster.sql("SELECT 1") == [(1,)]
+
+
 def test_strangers_do_not_move_it_and_learn_nothing(start_cluster):
     cluster = start_cluster()
     cluster.sql("CREATE ROLE till LOGIN PASSWORD 'right'; CREATE ROLE barred NOLOGIN PASSWORD 'right'")

@@ -1,5 +1,6 @@
 """Metrics, alert rules and the status page."""
 import contextlib
+import json
 import re
 import signal
 import subprocess
@@ -54,7 +55,13 @@ def test_every_alert_reads_metrics_that_exist_and_is_in_the_guide(start_cluster,
     promtool("check", "metrics", text=cluster.fetch("gateway-0", "/metrics"))
     served = {series.split("{")[0] for name in ("database-0", "storage-0", "gateway-0") for series in cluster.metrics(name)}
     assert set(re.findall(r"spillway_\w+", ALERTS.read_text())) - served == set()
-    guide = (ROOT / "docs" / "guide" / "operating.md").read_text()
+    panels = json.loads(ALERTS.with_name("grafana-dashboard.json").read_text())["panels"]
+    queries = [target["expr"].replace("$__rate_interval", "1m") for panel in panels for target in panel["targets"]]
+    assert set(re.findall(r"spillway_\w+", " ".join(queries))) - served - {series.split("{")[0] for series in cluster.metrics("database-1")} == set()
+    (tmp_path / "panels.yml").write_text(json.dumps({"groups": [{"name": "panels", "rules": [
+        {"record": f"panel_{number}", "expr": query} for number, query in enumerate(queries)]}]}))
+    promtool("check", "rules", tmp_path / "panels.yml")
+    guide = (ROOT / "docs" / "guide" / "monitoring.md").read_text()
     assert [alert for alert in re.findall(r"alert: (\w+)", ALERTS.read_text()) if alert not in guide] == []
 
 
@@ -162,7 +169,7 @@ def test_status_is_degraded_while_commits_fall_behind_though_none_waits_long(sta
 @pytest.mark.slow
 def test_status_is_degraded_while_misses_saturate_storage_and_tells_the_hot_set(start_cluster):
     cluster = start_cluster(remote_memory="32MiB", slow_storage=True, slow_storage_rate=1000)
-    load_cold_table(cluster, 80_000)
+    load_cold_table(cluster, 80_000, is_random=True)
     script = cluster.directory / "read.sql"
     script.write_text("\\set id random(0, 79999)\nSELECT length(filler) FROM cold WHERE id = :id;")
     with subprocess.Popen(["pgbench", "-n", "-c64", "-T600", f"-f{script}", cluster.dsn], stdout=subprocess.DEVNULL) as readers:

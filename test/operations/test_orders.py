@@ -63,7 +63,7 @@ def start_newcomer(cluster):
 @contextlib.contextmanager
 def replacement_that_is_copying(cluster):
     """storage-3 is to replace storage-2, and has been frozen as it wrote its first pages."""
-    load_cold_table(cluster, 150_000)  # More than the log holds, and over half a second of copying at the fastest pace.
+    load_cold_table(cluster, 150_000, is_random=True)  # More than the log holds, and over half a second of copying at the fastest pace.
     newcomer = cluster.node("storage-3")
     blocks, = Path(newcomer["data_dir"]).rglob("blocks")
     with (freeze_at_next_write(newcomer["pid"], blocks),

@@ -34,7 +34,7 @@ def wait_until_healthy(cluster):
 def load_and_settle(cluster):
     """A COPY stages its rows in pages of their own, which are freed a moment after it has committed. Until then the nodes
     hold up to twice the table, and nobody would refill that half. What they hold says nothing while they lag behind."""
-    load_cold_table(cluster, ROWS)
+    load_cold_table(cluster, ROWS, is_random=True)
     table_bytes = ROWS * 1024 + 30 * PAGE_BYTES
     eventually(lambda: cluster.counters()["data_bytes"] < table_bytes)
     wait_until_healthy(cluster)
@@ -49,7 +49,7 @@ def restart_memory_nodes(cluster):
 
 def test_adding_and_draining_return_under_load_when_the_data_exceeds_the_remote_memory(start_cluster):
     cluster = start_cluster(memory_nodes=2, local_cache="4MiB", remote_memory="16MiB")
-    load_cold_table(cluster, ROWS)
+    load_cold_table(cluster, ROWS, is_random=True)
     with RandomUpdates(cluster):
         wait_until_healthy(cluster)
         assert "memory-2 has joined" in cluster.run("add-memory").stdout

@@ -37,13 +37,14 @@ def test_the_deb_holds_the_program_and_its_units(packages):
 
 def test_the_archive_brings_all_libraries_but_the_c_library(packages):
     lines = subprocess.check_output(["ldd", next(packages.glob("*/bin/spillway"))], text=True).splitlines()
-    assert {line.split(".")[0].strip() for line in lines if "=>" in line and str(packages) not in line} <= {"libc", "libm"}
+    assert {line.split(".")[0].strip() for line in lines if "=>" in line and str(packages) not in line} <= {"libc", "libm", "libresolv"}
 
 
 def test_the_links_in_the_packaged_documents_work(packages):
     documents = list(packages.glob("*/share/doc/spillway/**/*.md"))
     links = [page.parent / link for page in documents for link in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())]
     assert len(links) > 100 and [link for link in links if not link.exists()] == []
+    assert "CHANGELOG.md" in [page.name for page in documents] and not list(packages.glob("*/share/doc/spillway/journal"))
 
 
 @pytest.mark.slow

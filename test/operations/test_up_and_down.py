@@ -37,7 +37,7 @@ def test_status_lists_every_node_and_the_counters(start_cluster):
 
 def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(start_cluster):
     cluster = start_cluster(database_workers=None, standbys=0)
-    available, workers, others = os.sched_getaffinity(0), [], set()
+    available, workers, others, of_storage = os.sched_getaffinity(0), [], set(), set()
     for node in cluster.status()["nodes"]:
         for thread in Path(f"/proc/{node['pid']}/task").iterdir():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The kernel's come and go.
@@ -46,13 +46,14 @@ def test_on_a_large_machine_each_worker_of_the_primary_has_a_core_to_itself(star
                     workers.append(cores)
                 elif name.startswith(("memory-", "storage-")):
                     others |= cores
+                    of_storage |= cores if name.startswith("storage-") else set()
     if len(available) < 12:
         assert others == available and workers == [available] * len(workers)
     else:
         assert all(len(cores) == 1 for cores in workers)
         assert len(set.union(*workers)) == len(workers) == len(available) * 7 // 16
         if len(available) >= 16:
-            assert len(available - others - set.union(*workers)) > len(available) // 4  # For the clients.
+            assert len(available - of_storage - set.union(*workers)) > len(available) // 4  # For the clients and memory nodes.
         assert others and others.isdisjoint(set.union(*workers))
 
 

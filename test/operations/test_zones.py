@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from harness import eventually, noise, run_spillway
+from harness import eventually, run_spillway
 from harness.writers import Writers
 
 ROUND_TRIP_S = 0.04
@@ -94,9 +94,10 @@ def test_a_standby_whose_pool_is_full_gets_the_pages_that_the_primary_only_reads
 
     eventually(lambda: cluster.nodes("standby")[0]["warm"])
     standby = cluster.nodes("standby")[0]
+    body = "(SELECT string_agg(left(md5(n || '.' || part), 30), '') FROM generate_series(1, 100) part)"  # No memory node can compress it.
     for table, rows in ("hot", hot_rows), ("cold", 20_000):  # The second pushes the first out of both pools.
         cluster.sql(f"CREATE TABLE {table} (id int PRIMARY KEY, body text)")
-        cluster.sql(f"INSERT INTO {table} SELECT n, {noise(3000)} FROM generate_series(1, {rows}) n")
+        cluster.sql(f"INSERT INTO {table} SELECT n, {body} FROM generate_series(1, {rows}) n")
     # Before any read, since a slow one is still running when its pages arrive.
     before = cluster.metrics(standby["name"])["spillway_standby_refilled_pages_total"]
     eventually(lambda: pages_sent_to_the_standby() >= before + 0.9 * hot_pages)

@@ -17,7 +17,7 @@ def flip_one_bit_in_the_keys_of_rows_70_to_79(pid):
     with open(f"/proc/{pid}/maps") as maps, open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for line in maps.readlines():
             start, end = (int(bound, 16) for bound in line.split()[0].split("-"))
-            if line.split()[1] != "rw-p" or not 48 << 20 <= end - start <= 256 << 20:  # The node's slots.
+            if not line.split()[1].startswith("rw") or not 48 << 20 <= end - start <= 256 << 20:  # The node's slots.
                 continue
             memory.seek(start)
             for key in re.finditer(b"ref-07", memory.read(end - start)):

@@ -9,7 +9,7 @@ ROWS_IN_A_PAGE = 16
 
 def test_full_memory_nodes_keep_the_hot_set_through_scans(start_cluster):
     cluster = start_cluster(standbys=0, local_cache="8MiB", remote_memory="48MiB")
-    load_cold_table(cluster, 5 * HOT_PAGES * ROWS_IN_A_PAGE)
+    load_cold_table(cluster, 5 * HOT_PAGES * ROWS_IN_A_PAGE, is_random=True)
     random = Random(1)
 
     def reads_of(statements):

@@ -17,7 +17,7 @@ def found_in_memory_of(pid, pattern):
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
             first, end = (int(address, 16) for address in line.split()[0].split("-"))
-            if line.split()[1] == "rw-p" and end - first < 1 << 30:
+            if line.split()[1].startswith("rw") and end - first < 1 << 30:
                 memory.seek(first)
                 found |= set(re.findall(pattern, memory.read(end - first)))
     return found
@@ -29,14 +29,18 @@ def test_a_memory_node_holds_no_password(remote_memory):
         cluster.sql("CREATE TABLE note (id int PRIMARY KEY, body text); CREATE USER till PASSWORD 'first'")
         draws = random.Random(1)
         ids = draws.sample(range(1, ROWS + 1), ROWS)  # Out of order, so that the leaves have free space.
+        # If all were alike, a full node would compress them and hold them all.
+        bodies = [noise(3000) if id % 50 == 0 else f"'{draws.randbytes(1500).hex()}'" for id in range(ROWS + 1)]
         for first in range(0, ROWS, 50):
-            cluster.sql("INSERT INTO note VALUES " + ",".join(f"({id}, {noise(3000)})" for id in ids[first:first + 50]))
+            cluster.sql("INSERT INTO note VALUES " + ",".join(f"({id}, {bodies[id]})" for id in ids[first:first + 50]))
+        reads_before = cluster.counters()["storage_reads"]
         with cluster.connect() as reader:
             for number in range(100):
                 # As in a migration's script of about a page's length.
                 cluster.sql(f"/* {'z' * 1000} */ ALTER USER till PASSWORD 'never-stored-{number:03}' /* {'z' * 14000} */")
                 for _ in range(30):
                     reader.execute("SELECT length(body) FROM note WHERE id = %s", [draws.randint(1, ROWS)])
+        assert remote_memory == "256MiB" or cluster.counters()["storage_reads"] > reads_before + 100
         pid = cluster.node("memory-0")["pid"]
         assert found_in_memory_of(pid, noise(3000).strip("'").encode()), "the table's pages should be there"
         passwords = found_in_memory_of(pid, rb"never-stored-\d{3}")
@@ -53,8 +57,9 @@ def test_a_memory_node_holds_no_verifier():
             eventually(lambda: cluster.status()["health"] == "healthy")
             pid = cluster.node("memory-0")["pid"]
             assert found_in_memory_of(pid, noise(3000).strip("'").encode()), "the table's pages should be there"
-            assert not found_in_memory_of(pid, rb"SCRAM-SHA-256\$1:")
+            assert not found_in_memory_of(pid, rb"SCRAM-SHA-256\$1:|open-sesame")
 
+        cluster.sql("CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 password=open-sesame' PUBLICATION p WITH (connect = false)")
         cluster.sql(create_users("clerk") + "CREATE TABLE note (id int PRIMARY KEY, body text)")
         cluster.sql(create_users("till") + f"INSERT INTO note SELECT i, {noise(3000)} FROM generate_series(1, {ROWS}) i")
         check_memory_node()

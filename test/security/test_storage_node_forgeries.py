@@ -13,11 +13,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+import zstandard
 
 from backup.tools import let_the_archive_catch_up
 from chaos.connection import Connection, Refused
 from harness import Cluster, eventually
-from harness.intruder import Call, RoleFile
+from harness.intruder import Call, RoleFile, _crc32c
 from harness.operators_word import confirm, up_on_trust
 from storage.tools import command_of, start_by_hand, wait_for_checkpoint
 
@@ -455,6 +456,36 @@ def test_the_archive_brings_the_users_of_its_time(start_cluster, tmp_path, meanw
     with restore_of(tmp_path / "backup", "--from-archive", tmp_path / "archive", "--accept-archive-end") as restored:
         assert users_who_log_in(restored) == ["till"]
         eventually(lambda: restored.status()["health"] == "healthy")
+
+
+def without_records(file):
+    """A file of the archive with its ticks and its positions, and no change of any page (src/backup/format/packed_log.cc)."""
+    forged, nothing = b"", zstandard.compress(bytes(512))
+    while file:
+        header, size = file[4:28], struct.unpack_from("<I", file, 28)[0]
+        body, file = file[32:32 + size], file[32 + size:]
+        if body:
+            index = body[4:20 + struct.unpack_from("<I", body, 16)[0]] + struct.pack("<4I", 256, len(nothing), 512, _crc32c(nothing))
+            body = struct.pack("<I", 4 + len(index)) + index
+        forged += struct.pack("<I", _crc32c(header + body)) + header + struct.pack("<I", len(body and body + nothing)) + (body and body + nothing)
+    return forged
+
+
+def test_a_change_of_users_that_is_left_out_of_the_archive_does_not_bring_them_back(start_cluster, tmp_path):
+    """A restore may read any keeper's copy, so all are forged here. Only one keeper's heads are left."""
+    cluster = start_cluster(memory_nodes=0, standbys=0, archive=tmp_path / "archive")
+    cluster.sql("CREATE USER dropped PASSWORD 'a'; CREATE USER changed PASSWORD 'a'")
+    cluster.run("backup", "--to", tmp_path / "backup")
+    change_users(cluster)
+    await_sealing(cluster)
+    cluster.run("down")
+    for file in tmp_path.glob("archive/*/*/*.v4"):
+        file.write_bytes(without_records(file.read_bytes()))
+    for keeper in sorted(tmp_path.glob("archive/*/*"))[1:]:
+        for head in keeper.glob("*.head"):
+            head.unlink()
+    with restore_of(tmp_path / "backup", "--from-archive", tmp_path / "archive", "--accept-archive-end") as restored:
+        assert users_who_log_in(restored) == []
 
 
 def test_a_backup_gets_its_head_beside_a_dead_keeper_and_without_etcd(start_cluster, tmp_path):

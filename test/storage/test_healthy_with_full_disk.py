@@ -26,7 +26,7 @@ def test_status_names_a_store_whose_disk_is_full(tmp_path):
         wait_for_health(cluster)
 
         disk.fill()
-        load_cold_table(cluster, 150_000)
+        load_cold_table(cluster, 150_000, is_random=True)
         time.sleep(15)  # For the primary to stop saying that it slows commits.
         store, keeper = cluster.metrics("storage-3"), cluster.metrics("storage-0")
         assert store["spillway_store_flush_failures_total"] > 0

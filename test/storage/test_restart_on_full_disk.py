@@ -46,7 +46,7 @@ def test_reads_go_on_with_full_disks(tmp_path, restart):
             (cluster.directory / name / "pages").symlink_to(disk.data / name)
             start_by_hand(cluster, name, commands[name])
             wait_for_health(cluster)
-        load_cold_table(cluster, 10_000)
+        load_cold_table(cluster, 10_000, is_random=True)
         cluster.sql("CREATE TABLE entry (id int PRIMARY KEY, memo text); CREATE TABLE busy (id int PRIMARY KEY, memo text)")
         cluster.sql("INSERT INTO busy VALUES " + ", ".join(f"({id}, repeat('a', 1000))" for id in range(200)))
         wait_for_checkpoint(cluster, STORES)

@@ -11,8 +11,9 @@ from harness.rig import private_network
 # Only the kind tells it from the requests that a standby sends all the time.
 REQUEST, FRAME_HEADER_BYTES = b'"kind":"verify",', 16
 REQUEST_OFFSET = FRAME_HEADER_BYTES + len(
-    b'{"archive":"","condition":{"has_stranded_callers":false,"idle_s":0.0,"is_warm":false,"mean_loss":0.0,"missing_pool_pages":0,'
-    b'"pool_pages":0,"processor_share":1.0,"reaches_pages":true,"resends_early":true,"typical_loss":0.0},"consent":0,')
+    b'{"archive":"","condition":{"has_stranded_callers":false,"heard_sessions":0,"idle_s":0.0,"is_warm":false,"mean_loss":0.0,'
+    b'"missing_pool_pages":0,"pool_pages":0,"processor":{"least":1.0,"mean":1.0},"reaches_pages":true,"resends_early":true,'
+    b'"silent_machines":[],"stranded_sessions":0,"typical_loss":0.0},"consent":0,"is_proof_waived":false,')
 
 
 def nft(commands):

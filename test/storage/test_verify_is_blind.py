@@ -40,7 +40,7 @@ def damage_an_index(pages):
 @pytest.mark.parametrize("damage", [pytest.param(None, id="control"), damage_an_index, damage_manifests])
 def test_what_verify_calls_sound_survives_a_restart(start_cluster, damage):
     cluster = start_cluster(memory_nodes=0, log_limit="64MiB")
-    load_cold_table(cluster, ROWS)
+    load_cold_table(cluster, ROWS, is_random=True)
     wait_for_checkpoint(cluster, STORES)
     eventually(lambda: all(cluster.metrics(name)["spillway_log_bytes"] < 2**24 for name in STORES))  # The log is freed.
     for name in STORES if damage else []:

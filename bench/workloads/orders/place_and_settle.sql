@@ -1,6 +1,6 @@
 -- Two transactions, which count as one: a client places an order, and settles the one that it placed ten orders earlier.
 \set step :step + 1
-\set request :client_id * 1000000000 + :step
+\set request abs(:random_seed % 900000) * 10000000000000 + :client_id * 1000000000 + :step
 \set payer random(0, :ids - 1)
 \set payee abs(hash(:request) % :ids)
 \set amount 1 + :request % 20000

@@ -8,3 +8,13 @@ CREATE TABLE entry (
   amount  bigint NOT NULL,
   memo    text   NOT NULL,
   PRIMARY KEY (person, id));
+
+CREATE FUNCTION pay_bonuses(payer int, number bigint, people bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE payee bigint;
+BEGIN
+  FOREACH payee IN ARRAY people LOOP
+    UPDATE person SET balance = balance + 2 WHERE id = payee;
+    INSERT INTO entry VALUES (payee, number, payer, 2, 'bonus');
+  END LOOP;
+  UPDATE company SET balance = balance - 2 * cardinality(people) WHERE id = payer;
+END$$;

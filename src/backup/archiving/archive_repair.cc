@@ -70,6 +70,7 @@ class ArchiveRepairer {
     Lsn end{};
     uint64_t passed_over_bytes = 0;
     bool had_more = false;  // It is damaged there, or says that its node has a later file.
+    bool has_trailer = false;
   };
 
   // Log that a node lacks. It begins later with each copy that is made.
@@ -98,7 +99,8 @@ class ArchiveRepairer {
     RETURN_IF_ERROR(intact.status());
     return probed_[file.describe()] = {
                std::min(intact->end, end_of_timeline(file)), intact->passed_over_bytes,
-               intact->has_trailer() || intact->stop != ArchiveExcerpt::Stop::end_of_file};
+               intact->has_trailer() || intact->stop != ArchiveExcerpt::Stop::end_of_file,
+               intact->has_trailer()};
   }
 
   // AP3. Returns where the next round goes on.
@@ -151,12 +153,16 @@ class ArchiveRepairer {
     const ArchiveFiles files = by_node_.at(node);
     const Lsn start = files.back().name.start;
     Content last{start};
-    for (const ArchiveFile& file : files_starting_in(files, start, max_lsn)) {
+    Lsn end_of_earlier = no_lsn;
+    bool awaits_successor = false;  // As the check sees it, for which a copy with the same start is none.
+    for (const ArchiveFile& file : files_that_may_have(files, start)) {  // A copy may begin earlier.
       ASSIGN_OR_RETURN(const Content content, probe(file));
       if (std::tie(content.end, content.had_more) > std::tie(last.end, last.had_more)) last = content;
+      if (file.name.start < start) end_of_earlier = std::max(end_of_earlier, content.end);
+      awaits_successor |= file.name.start == start && content.has_trailer && content.end >= end_of_earlier;
     }
     Gap gap{node, last.end, std::min(last.end + 1, repair_.archived)};
-    return last.had_more ? fill(gap, gap.until) : Status();
+    return last.had_more || awaits_successor ? fill(gap, gap.until) : Status();
   }
 
   Result<Gap> find_gap_before(const std::string& node, Lsn until) {
@@ -240,17 +246,23 @@ class ArchiveRepairer {
     const Lsn end = std::min(end_of(source), repair_.archived);
     ASSIGN_OR_RETURN(const std::string file, source.repository->read(source.path));
     std::string chunks;
-    // So that a check can tell that from a file that has been lost.
-    if (gap.from < start && std::ranges::count(holders, gap.node, &ArchiveFile::node) == 0)
-      ArchiveChunk{gap.from, io::wall_time()}.write(repair_.cluster, chunks);
+    Lsn first = start;  // Packed log is not cut, since that would take its key.
     Bytes unread = file;
     for (Lsn reached = start; reached < end; io::yield()) {
       std::optional<ArchiveChunk> chunk = ArchiveChunk::find(repair_.cluster, unread);
       if (!chunk || chunk->start > reached) return error(Code::corrupt, "{} is damaged", source.describe());
       if (chunk->end() <= reached) continue;
-      chunk = {reached, chunk->stamp, chunk->groups.substr(reached - chunk->start, end - reached)};
+      if (!chunk->packed)
+        chunk = {reached, chunk->stamp, chunk->groups.substr(reached - chunk->start, end - reached)};
+      first = std::min(first, chunk->start);
       chunk->write(repair_.cluster, chunks);
       reached = chunk->end();
+    }
+    // So that a check can tell that from a file that has been lost.
+    if (gap.from < first && std::ranges::count(holders, gap.node, &ArchiveFile::node) == 0) {
+      std::string notice;
+      ArchiveChunk{gap.from, io::wall_time()}.write(repair_.cluster, notice);
+      chunks.insert(0, notice);
     }
 
     const size_t best = std::ranges::min(repair_.servers_for(start), {}, [&](size_t server) {  // AP1.
@@ -259,7 +271,7 @@ class ArchiveRepairer {
       return holder == holders.end() ? no_lsn : std::min(end_of(**holder), end);
     });
     // Each further attempt has found a file of that name, and there are only so many.
-    for (ArchiveFileName name{start, 0, source.name.timeline};; ++name.attempt) {
+    for (ArchiveFileName name{first, 0, source.name.timeline};; ++name.attempt) {
       const Status written = archive_.repositories[best]->append_to_archive(
           path_in(path_in(directory_, gap.node), name.to_string()), 0, chunks);
       if (written.is(Code::already_exists)) continue;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "backup/format/fields.h"
+#include "backup/common/within_reason.h"
 #include "log/vacancy.h"
 
 namespace spillway::backup {
@@ -34,7 +34,8 @@ Result<LogEnd> find_end_of_log(io::Environment& environment, ClusterId cluster,
   for (size_t asked = 0; asked < std::min(to_ask.size(), most_keepers_asked); ++asked) {
     const io::Address keeper = to_ask[asked];
     const Result<log::Ballot> ballot = log::survey(environment, cluster, keeper, io::after(longest_call));
-    if (ballot.status().is(Code::not_permitted)) refusal = ballot.status();
+    if (ballot.status().is(Code::not_permitted) || ballot.status().is(Code::invalid_argument))
+      refusal = ballot.status();
     if (!ballot.ok() || ballot->report.standing != log::Standing::admitted) continue;
     reports[keeper] = ballot->report;
     time = std::max(time, ballot->time);

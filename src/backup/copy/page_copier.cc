@@ -1,11 +1,12 @@
 #include "backup/copy/page_copier.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <set>
 
-#include "backup/copy/piece_download.h"
+#include "backup/copy/piece_upload.h"
 #include "backup/repository/archive_files.h"
 #include "base/checksum.h"
 #include "io/random.h"
@@ -19,7 +20,6 @@ using namespace std::chrono_literals;
 
 // A stream stands still while its piece is synced, so it takes several to keep a store busy.
 constexpr size_t streams_per_store = 3;
-constexpr size_t most_streams = 18;
 // Each survey finds the stores that have come back or been given shards, and dates the next pieces later.
 constexpr io::Duration longest_pass = 60s;
 constexpr io::Duration rest_before_first_pass = 5ms;
@@ -29,10 +29,10 @@ constexpr io::Duration failed_store_avoided_for = 20s;
 
 }  // namespace
 
-Result<std::unique_ptr<PageCopier>> PageCopier::open(io::Environment& environment,
+Result<std::unique_ptr<PageCopier>> PageCopier::open(io::Environment& environment, BlobStore& blobs,
                                                      const std::string& directory, const BackupPlan& plan,
                                                      BackupPart base, const std::vector<std::string>& files) {
-  std::unique_ptr<PageCopier> copier(new PageCopier(environment, directory, plan, std::move(base)));
+  std::unique_ptr<PageCopier> copier(new PageCopier(environment, blobs, directory, plan, std::move(base)));
   for (const std::string& file : files) {
     if (const std::optional<PieceName> piece = PieceName::parse(file))
       RETURN_IF_ERROR(copier->keep_only_newest(*piece));
@@ -45,7 +45,7 @@ Status PageCopier::keep_only_newest(const PieceName& piece) {
   if (is_first) return {};
   CHECK(entry->second < piece.as_of);  // Names are listed in order, and the redo's start only rises.
   const PieceName older{piece.extent, std::exchange(entry->second, piece.as_of)};
-  return remove_if_present(environment_.disk(), path_in(directory_, older.to_string()));
+  return blobs_.remove(path_in(directory_, older.to_string()));
 }
 
 void PageCopier::doubt_pieces() {
@@ -72,11 +72,13 @@ Status PageCopier::copy_all(RedoRecorder& recorder, storage::Pacer* pacer) {
     }
     is_listed = true;
     pass->pacer = pacer;
+    pass->vet = vet_with(recorder);
 
     Status failure;
     io::TaskGroup streams(environment_);
-    for (size_t stream = 0; stream < std::min(streams_per_store * pass->survey.stores.size(), most_streams);
-         ++stream) {
+    const size_t stream_count = std::min(streams_per_store * pass->survey.stores.size(),
+                                         blobs_.is_bucket() ? SIZE_MAX : most_downloads);
+    for (size_t stream = 0; stream < stream_count; ++stream) {
       // This worker is left to the recorder, which must keep up with the log.
       const size_t worker =
           io::worker_index() + 1 + stream % std::max<size_t>(environment_.worker_count() - 1, 1);
@@ -137,7 +139,7 @@ Status PageCopier::list_work(const StoreSurvey& survey) {
     if (extents.contains(piece.extent)) continue;
     pieces_.erase(piece.extent);  // All its pages were freed while nobody recorded the log.
     in_doubt_.erase(piece.extent);
-    RETURN_IF_ERROR(remove_if_present(environment_.disk(), path_in(directory_, piece.to_string())));
+    RETURN_IF_ERROR(blobs_.remove(path_in(directory_, piece.to_string())));
   }
   const auto is_current = [this](storage::ExtentId extent) { return has_current_piece(extent); };
   to_copy_.clear();
@@ -178,25 +180,16 @@ std::vector<io::Address> PageCopier::holders_in_order(const Pass& pass, storage:
   return holders;
 }
 
-Result<bool> PageCopier::can_read(const PieceChain& pieces, size_t worker) const {
-  const Status read = io::run_task(environment_, worker, [&] {
-    return pieces.read_images(environment_.disk(), storage::parent_of_path(directory_)).status();
-  });
-  if (read.ok()) return true;
-  if (!is_unreadable(read)) return read;
-  spdlog::warn("{} gets all pages of extent {}: {}", directory_, pieces.links.front().name.extent,
-               read.message());
-  return false;
-}
-
 // PC4.
 Status PageCopier::drop_piece_if_damaged(storage::ExtentId extent, size_t worker) {
   const PieceName piece{extent, pieces_.at(extent)};
   PieceChain chain = base_.pieces_of(extent);
   chain.links.insert(chain.links.begin(), {storage::last_name_of_path(directory_), plan_, piece});
-  ASSIGN_OR_RETURN(const bool is_intact, can_read(chain, worker));
+  ASSIGN_OR_RETURN(const bool is_intact, io::run_task(environment_, worker, [&] {
+                     return can_read_pieces(blobs_, directory_, chain, io::master_keys_of(environment_));
+                   }));
   if (!is_intact) {
-    RETURN_IF_ERROR(remove_if_present(environment_.disk(), path_in(directory_, piece.to_string())));
+    RETURN_IF_ERROR(blobs_.remove(path_in(directory_, piece.to_string())));
     pieces_.erase(extent);
   }
   in_doubt_.erase(extent);
@@ -210,23 +203,17 @@ Status PageCopier::copy_extent(const Pass& pass, storage::ExtentId extent, stora
     ++progress_.copied_extents;
     return {};
   }
-  PieceDownload download{directory_, plan_, {extent, pass.position}, pass.pacer};
-  if (pieces_.contains(extent)) download.earlier = PieceName{extent, pieces_[extent]};
-  if (const PieceChain in_bases = base_.pieces_of(extent); !in_bases.links.empty()) {
-    ASSIGN_OR_RETURN(const bool is_intact, can_read(in_bases, worker));  // PC3.
-    if (is_intact) {
-      download.base_as_of = in_bases.links.front().name.as_of;
-    } else {
-      download.earlier.reset();  // It leaves to the base what had not changed.
-    }
-  }
+  const PieceDownload download{directory_,
+                               plan_,
+                               {extent, pass.position},
+                               base_.pieces_of(extent),
+                               pieces_.contains(extent) ? pieces_[extent] : no_lsn};
 
   Status status = error(Code::unavailable, "no storage node that answers has extent {}", extent);
   for (const io::Address& holder : holders_in_order(pass, extent)) {
     Source& source = sources_[holder];
     ++source.streams;
-    const Result<uint64_t> bytes =
-        io::run_task(environment_, worker, [&] { return download.run(environment_.disk(), links, holder); });
+    const Result<uint64_t> bytes = copy_from(holder, pass, download, links, worker);
     --source.streams;
     if (bytes.ok()) {
       ++progress_.copied_extents;
@@ -238,6 +225,31 @@ Status PageCopier::copy_extent(const Pass& pass, storage::ExtentId extent, stora
     source.avoided_until = io::after(failed_store_avoided_for);
   }
   return status;
+}
+
+// PC5.
+Result<uint64_t> PageCopier::copy_from(const io::Address& holder, const Pass& pass,
+                                       const PieceDownload& piece, storage::Peers& links, size_t worker) {
+  Source& source = sources_[holder];
+  Status refusal;
+  if (blobs_.is_bucket() && io::now() >= source.cannot_upload_until) {
+    Result<uint64_t> bytes = order_upload(environment_, holder, blobs_.describe(directory_), piece, pass.vet);
+    if (bytes.ok() || io::is_cancelled()) return bytes;
+    if (!bytes.status().is(Code::already_exists)) {
+      source.cannot_upload_until = io::after(failed_store_avoided_for);
+      refusal = bytes.status();
+    }
+  }
+  RETURN_IF_ERROR(room_for_downloads_.acquire(io::no_deadline));  // Unbounded: each download ends in time.
+  const absl::Cleanup give_room_back = [this] { room_for_downloads_.release(); };
+  Result<uint64_t> bytes = io::run_task(environment_, worker, [&] {
+    return piece.run({blobs_, io::master_keys_of(environment_), links, pass.pacer}, holder);
+  });
+  if (bytes.ok() && !refusal.ok() && !std::exchange(source.has_failed_to_upload, true)) {
+    spdlog::warn("{} cannot write to the bucket, so its pages pass through this machine: {}", holder,
+                 refusal.message());
+  }
+  return bytes;
 }
 
 std::vector<PieceName> PageCopier::pieces() const {

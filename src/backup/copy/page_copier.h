@@ -5,6 +5,7 @@
 //        changed since are fetched, and merged into it.
 //   PC3. A piece refers only to pages of the bases that have just been read, so it inherits no damage.
 //   PC4. A piece that is in doubt counts as copied only once it has been read. Otherwise it is fetched anew.
+//   PC5. To a bucket, the stores write the pieces themselves. Where one cannot, its pages come through here.
 #pragma once
 
 #include <deque>
@@ -12,6 +13,7 @@
 #include <set>
 
 #include "backup/common/store_survey.h"
+#include "backup/copy/piece_download.h"
 #include "backup/copy/redo_recorder.h"
 #include "backup/format/piece.h"
 #include "backup/repository/catalog.h"
@@ -22,6 +24,8 @@ namespace spillway::backup {
 
 class PageCopier {
  public:
+  static constexpr size_t most_downloads = 18;
+
   struct Progress {
     uint64_t extents = 0;
     uint64_t copied_extents = 0;
@@ -30,9 +34,9 @@ class PageCopier {
   };
 
   // It goes on from the pieces among `files`. `base` has no links if the backup is a full one.
-  static Result<std::unique_ptr<PageCopier>> open(io::Environment& environment, const std::string& directory,
-                                                  const BackupPlan& plan, BackupPart base,
-                                                  const std::vector<std::string>& files);
+  static Result<std::unique_ptr<PageCopier>> open(io::Environment& environment, BlobStore& blobs,
+                                                  const std::string& directory, const BackupPlan& plan,
+                                                  BackupPart base, const std::vector<std::string>& files);
 
   // Returns once every extent has a piece that is no older than the start of the recorder's redo. It waits
   // for stores as long as it takes, and fails only if it is cancelled or cannot write.
@@ -49,6 +53,8 @@ class PageCopier {
   struct Source {
     size_t streams = 0;
     io::Instant avoided_until;
+    io::Instant cannot_upload_until;
+    bool has_failed_to_upload = false;
   };
 
   // What the streams share, from one survey of the stores to the next.
@@ -58,11 +64,14 @@ class PageCopier {
     std::vector<io::Address> keepers;
     io::Deadline ends_at;
     storage::Pacer* pacer = nullptr;
+    storage::Peers::Vet vet;
     std::deque<storage::ExtentId> failed;
   };
 
-  PageCopier(io::Environment& environment, std::string directory, BackupPlan plan, BackupPart base)
+  PageCopier(io::Environment& environment, BlobStore& blobs, std::string directory, BackupPlan plan,
+             BackupPart base)
       : environment_(environment),
+        blobs_(blobs),
         directory_(std::move(directory)),
         plan_(std::move(plan)),
         base_(std::move(base)) {}
@@ -72,13 +81,15 @@ class PageCopier {
   Status list_work(const StoreSurvey& survey);
   Status run_stream(Pass& pass, RedoRecorder& recorder, size_t worker);
   std::vector<io::Address> holders_in_order(const Pass& pass, storage::ExtentId extent);
-  Result<bool> can_read(const PieceChain& pieces, size_t worker) const;
   Status drop_piece_if_damaged(storage::ExtentId extent, size_t worker);
   bool has_current_piece(storage::ExtentId extent) const;
   Status copy_extent(const Pass& pass, storage::ExtentId extent, storage::Peers& links, size_t worker);
+  Result<uint64_t> copy_from(const io::Address& holder, const Pass& pass, const PieceDownload& piece,
+                             storage::Peers& links, size_t worker);
   Status keep_only_newest(const PieceName& piece);
 
   io::Environment& environment_;
+  BlobStore& blobs_;
   const std::string directory_;
   const BackupPlan plan_;
   const BackupPart base_;
@@ -90,6 +101,7 @@ class PageCopier {
   std::map<io::Address, Source> sources_;
   Lsn position_{};  // Of the latest pass.
   Progress progress_;
+  io::Semaphore room_for_downloads_{most_downloads};
 };
 
 }  // namespace spillway::backup

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "backup/blobs/directory_store.h"
+#include "backup/copy/cluster_key.h"
 #include "backup/format/fields.h"
 #include "backup/repository/archive_files.h"
 #include "backup/repository/backup_records.h"
@@ -14,6 +16,7 @@ namespace {
 
 constexpr io::Duration longest_wait_for_end = std::chrono::seconds(3);
 constexpr io::Duration rest_before_end = std::chrono::milliseconds(5);
+constexpr io::Duration time_between_looks_at_claim = std::chrono::seconds(1);
 // In bytes a second. The first is what three stores send. A busy log may make a backup last under three times
 // as long.
 constexpr double most_on_shared_disk = 480 * MiB;
@@ -21,70 +24,105 @@ constexpr double least_on_shared_disk = 180 * MiB;
 
 }  // namespace
 
-Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environment, Repository& own_disk,
-                                                     const std::string& directory, const PartOrder& order) {
+Result<std::unique_ptr<PartWriter>> PartWriter::open(io::Environment& environment, Repository& repository,
+                                                     BlobStore& blobs, const std::string& directory,
+                                                     const PartOrder& order) {
   if (!order.plan.is_valid()) return error(Code::invalid_argument, "the plan of the backup is malformed");
-  std::unique_ptr<PartWriter> writer(new PartWriter(environment, directory, order.plan));
+  std::unique_ptr<PartWriter> writer(new PartWriter(environment, blobs, directory, order.plan));
+  RETURN_IF_ERROR(check_has_key_of_cluster(environment, order.plan.cluster, order.keepers));
   RETURN_IF_ERROR(writer->prepare_directory());
+  RETURN_IF_ERROR(writer->check_claim());
   // Only now: an expiry that marks the base later will see our plan, and spare it (BE2).
   ASSIGN_OR_RETURN(const BackupLabel base, writer->read_base());
   BackupPart bases;
   if (order.plan.is_incremental()) {
-    ASSIGN_OR_RETURN(
-        bases, BackupPart::open(own_disk, path_in(storage::parent_of_path(directory), order.plan.base_name)));
+    ASSIGN_OR_RETURN(bases, BackupPart::open(repository, path_in(storage::parent_of_path(directory),
+                                                                 order.plan.base_name)));
   }
-  ASSIGN_OR_RETURN(const std::vector<std::string> files, environment.disk().list(directory));
-  ASSIGN_OR_RETURN(writer->recorder_, RedoRecorder::open(environment, directory, order.plan, order.keepers,
-                                                         files, base.point()));
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, writer->list_files());
+  ASSIGN_OR_RETURN(writer->recorder_, RedoRecorder::open(environment, blobs, directory, order.plan,
+                                                         order.keepers, files, base.point()));
   ASSIGN_OR_RETURN(writer->copier_,
-                   PageCopier::open(environment, directory, order.plan, std::move(bases), files));
+                   PageCopier::open(environment, blobs, directory, order.plan, std::move(bases), files));
   if (order.shares_disk_with_log) writer->pace_.emplace(most_on_shared_disk, least_on_shared_disk);
   writer->task_.spawn([&writer = *writer] { writer.run(); });
+  if (blobs.is_bucket()) {
+    writer->task_.spawn([&writer = *writer] {
+      while (io::sleep_for(time_between_looks_at_claim).ok()) {
+        if (Status own = writer.check_claim(); own.is(Code::conflict)) writer.fail(std::move(own));
+      }
+    });
+  }
   return writer;
 }
 
-Status PartWriter::prepare_directory() {
-  io::Disk& disk = environment_.disk();
-  RETURN_IF_ERROR(disk.create_directories(directory_));
-  ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
+Result<std::vector<std::string>> PartWriter::list_files() const {
+  Result<std::vector<std::string>> files = blobs_.list(directory_);
+  if (blobs_.is_bucket() && files.status().is(Code::not_found)) return std::vector<std::string>();
+  return files;
+}
+
+Result<std::vector<std::string>> PartWriter::check_directory() const {
+  ASSIGN_OR_RETURN(std::vector<std::string> files, list_files());
+  const std::string place = blobs_.describe(directory_);
   if (std::ranges::count(files, plan_file_name) == 0) {
     const auto is_harmless = [](const std::string& file) {
-      return file == "plan.new" || file == unfinished_mark_name || file == "lost+found";
+      return file == "plan.new" || file == unfinished_mark_name || file == claim_name || file == "lost+found";
     };
-    if (!std::ranges::all_of(files, is_harmless)) {
-      return error(Code::already_exists, "{} is not empty, so it is left alone", directory_);
-    }
-    RETURN_IF_ERROR(mark_as_unfinished());
-    return save_backup_file(disk, directory_, plan_file_name, encode_fields(plan_));
+    if (std::ranges::all_of(files, is_harmless)) return files;
+    return error(Code::already_exists, "{} is not empty, so it is left alone", place);
   }
 
-  ASSIGN_OR_RETURN(const std::string plan_file, disk.read_file(path_in(directory_, plan_file_name)));
+  ASSIGN_OR_RETURN(const std::string plan_file, blobs_.read(path_in(directory_, plan_file_name)));
   const Result<BackupPlan> found = BackupPlan::decode(plan_file);
-  if (!found.ok() || *found != plan_ || std::ranges::count(files, expiry_mark_name) != 0) {
-    return error(Code::already_exists, "{} holds another backup, so it is left alone", directory_);
-  }
-  if (std::ranges::count(files, unfinished_mark_name) == 0) {
-    // BL3. The command has checked this for all parts, but its order may have been held up.
-    if (std::ranges::count(files, label_file_name) != 0 ||
-        version_of_backup_file(plan_file) >= first_version_with_unfinished_mark)
-      return error(Code::already_exists, "{} is not known to be unfinished, so it is left alone", directory_);
+  if (!found.ok() || *found != plan_ || std::ranges::count(files, expiry_mark_name) != 0)
+    return error(Code::already_exists, "{} holds another backup, so it is left alone", place);
+  // BL3. The command has checked this for all parts, but its order may have been held up.
+  if (std::ranges::count(files, unfinished_mark_name) == 0 &&
+      (std::ranges::count(files, label_file_name) != 0 ||
+       version_of_backup_file(plan_file) >= first_version_with_unfinished_mark))
+    return error(Code::already_exists, "{} is not known to be unfinished, so it is left alone", place);
+  return files;
+}
+
+// PW1. A rival that has passed its own check has written its plan before this claim, so the next listing has that.
+Status PartWriter::claim() {
+  RETURN_IF_ERROR(check_directory().status());
+  claim_ = encode_fields(environment_.random());
+  return save_backup_file(blobs_, directory_, claim_name, claim_);
+}
+
+Status PartWriter::check_claim() const {
+  if (claim_.empty()) return {};
+  ASSIGN_OR_RETURN(const std::string file, blobs_.read(path_in(directory_, claim_name)));
+  if (const Result<Bytes> claim = body_of_backup_file(file); claim.ok() && *claim == claim_) return {};
+  return error(Code::conflict, "another command has taken over the backup in {}",
+               blobs_.describe(directory_));
+}
+
+Status PartWriter::prepare_directory() {
+  RETURN_IF_ERROR(blobs_.is_bucket() ? claim() : blobs_.create_directories(directory_));
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, check_directory());
+  const bool has_plan = std::ranges::count(files, plan_file_name) != 0;
+  if (!has_plan || std::ranges::count(files, unfinished_mark_name) == 0)
     RETURN_IF_ERROR(mark_as_unfinished());
-  }
+  if (!has_plan) return save_backup_file(blobs_, directory_, plan_file_name, encode_fields(plan_));
+
+  ASSIGN_OR_RETURN(const std::string plan_file, blobs_.read(path_in(directory_, plan_file_name)));
   // A label here was written for an end that not all parts reached. It must be gone for good before any
   // file that it names is.
   for (const std::string& file : files) {
-    if (is_draft(file) || file == label_file_name) RETURN_IF_ERROR(disk.remove(path_in(directory_, file)));
+    if (is_draft(file) || file == label_file_name) RETURN_IF_ERROR(blobs_.remove(path_in(directory_, file)));
   }
-  RETURN_IF_ERROR(disk.sync_directory(directory_));
+  RETURN_IF_ERROR(blobs_.sync_directory(directory_));
   return discard_if_history_is_lost(files,
                                     version_of_backup_file(plan_file) >= first_version_with_unfinished_mark);
 }
 
 // Nothing else tells whether the pieces and the redo are of the log that the cluster has now.
 Status PartWriter::discard_if_history_is_lost(const std::vector<std::string>& files, bool must_have_history) {
-  io::Disk& disk = environment_.disk();
   const std::string path = path_in(directory_, point_file_name);
-  const Result<std::string> history = disk.read_file(path);
+  const Result<std::string> history = blobs_.read(path);
   const Status read = history.ok() ? decode_point_file(*history).status() : history.status();
   if (read.is(Code::not_found) && !must_have_history) return {};
   if (!is_unreadable(read) && !history.ok()) return read;
@@ -93,40 +131,43 @@ Status PartWriter::discard_if_history_is_lost(const std::vector<std::string>& fi
     spdlog::warn("{} is damaged, so this part begins again: {}", path, read.message());
   for (const std::string& file : files) {
     if (PieceName::parse(file) || SegmentName::parse(file))
-      RETURN_IF_ERROR(disk.remove(path_in(directory_, file)));
+      RETURN_IF_ERROR(blobs_.remove(path_in(directory_, file)));
   }
-  RETURN_IF_ERROR(disk.sync_directory(directory_));
-  return remove_if_present(disk, path);
+  RETURN_IF_ERROR(blobs_.sync_directory(directory_));
+  return blobs_.remove(path);
 }
 
 Status PartWriter::mark_as_unfinished() {
   const std::string mark = path_in(directory_, unfinished_mark_name);
-  RETURN_IF_ERROR(environment_.disk().open(mark, {.create = true}).status());
+  RETURN_IF_ERROR(blobs_.touch(mark));
   // RC4. A copy may be made before there is a label.
-  if (const uint32_t birth = birth_of_directory(directory_); birth != unknown_birth) {
-    const Status noted = environment_.disk().append(mark, 0, bytes_of(birth));
+  if (const uint32_t own = birth(); own != unknown_birth) {
+    const Status noted = blobs_.append(mark, 0, bytes_of(own));
     if (!noted.is(Code::already_exists)) RETURN_IF_ERROR(noted);
   }
-  return environment_.disk().sync_directory(directory_);
+  return blobs_.sync_directory(directory_);
 }
+
+uint32_t PartWriter::birth() const { return birth_of_directory(blobs_.describe(directory_)); }
 
 void PartWriter::check_files_again() { must_check_files_ = true; }
 
 Result<BackupLabel> PartWriter::read_base() const {
   if (!plan_.is_incremental()) return BackupLabel();
   const std::string directory = path_in(storage::parent_of_path(directory_), plan_.base_name);
-  const Result<std::string> file = environment_.disk().read_file(path_in(directory, label_file_name));
+  const Result<std::string> file = blobs_.read(path_in(directory, label_file_name));
   Result<BackupLabel> base = file.ok() ? BackupLabel::decode(*file) : file.status();
   RETURN_IF_ERROR(base.status().with_context("reading the base"));
-  if (base->plan.id != plan_.base ||
-      environment_.disk().read_file(path_in(directory, expiry_mark_name)).ok()) {
+  const Status mark = blobs_.read(path_in(directory, expiry_mark_name)).status();
+  if (may_pass(mark)) return mark;
+  if (base->plan.id != plan_.base || mark.ok()) {
     return error(Code::not_found, "the base in {} has expired or been replaced", directory);
   }
   return base;
 }
 
 void PartWriter::run() {
-  while (!io::is_cancelled() && failure_.ok()) {
+  while (goes_on()) {
     const Lsn start = recorder_->start();
     if (std::exchange(must_check_files_, false)) {
       copy_ = 0;
@@ -142,8 +183,9 @@ void PartWriter::run() {
       copy_ = environment_.random() | 1U;
       copied_for_ = start;
     });
-    while (!io::is_cancelled() && failure_.ok() && recorder_->start() == start && !must_check_files_) {
-      fail(recorder_->record_more());
+    while (goes_on() && recorder_->start() == start && !must_check_files_) {
+      const Status recorded = recorder_->record_more();
+      fail(recorded.is(Code::cancelled) ? error(Code::unavailable, "{}", recorded.message()) : recorded);
       if (pace_) pace_->note_end_of_log(recorder_->recorded());
     }
   }
@@ -176,6 +218,8 @@ Status PartWriter::seal(const PartEnd& end) {
     RETURN_IF_ERROR(io::sleep_for(rest_before_end));
     if (!recorder_->is_saving()) waited += rest_before_end;
   }
+  // A request to a bucket fails when it is cancelled, and yet may take effect.
+  for (is_ending_ = true; recorder_->is_saving();) RETURN_IF_ERROR(io::sleep_for(rest_before_end));
   task_.cancel_and_join();
   RETURN_IF_ERROR(failure_);
   RETURN_IF_ERROR(recorder_->save());
@@ -196,21 +240,22 @@ Status PartWriter::seal(const PartEnd& end) {
                     end.keepers,
                     end.cluster_directory,
                     end.signed_head,
-                    birth_of_directory(directory_)};
+                    birth()};
   ASSIGN_OR_RETURN(label.size_bytes, tidy_and_measure());
   // Names are not saved in order, so without this a power cut could keep the label and lose a piece.
-  RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));
+  RETURN_IF_ERROR(blobs_.sync_directory(directory_));
   RETURN_IF_ERROR(check_has_not_expired());
-  RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, label_file_name, encode_fields(label)));
+  RETURN_IF_ERROR(check_claim());
+  RETURN_IF_ERROR(save_backup_file(blobs_, directory_, label_file_name, encode_fields(label)));
+  RETURN_IF_ERROR(check_claim());  // A rival that claims it later will see the label.
   return check_has_not_expired();  // An expiry that marks it later will see the label (BE4).
 }
 
 // An expiry removes the mark last, and so after the plan.
 Status PartWriter::check_has_not_expired() const {
-  io::Disk& disk = environment_.disk();
-  const Status mark = disk.read_file(path_in(directory_, expiry_mark_name)).status();
+  const Status mark = blobs_.read(path_in(directory_, expiry_mark_name)).status();
   if (!mark.ok() && !mark.is(Code::not_found)) return mark;
-  const Status plan = disk.read_file(path_in(directory_, plan_file_name)).status();
+  const Status plan = blobs_.read(path_in(directory_, plan_file_name)).status();
   if (!mark.ok() && !plan.is(Code::not_found)) return plan;
   return error(Code::not_found, "{} has expired, since a later backup had overtaken it", directory_);
 }
@@ -218,10 +263,9 @@ Status PartWriter::check_has_not_expired() const {
 // Removes the drafts of the downloads that failed, and returns the size of what is left. If a file has
 // gone since it was written, the next order opens the part again, and that replaces it.
 Result<uint64_t> PartWriter::tidy_and_measure() const {
-  io::Disk& disk = environment_.disk();
-  ASSIGN_OR_RETURN(const std::vector<std::string> files, disk.list(directory_));
+  ASSIGN_OR_RETURN(const std::vector<std::string> files, blobs_.list(directory_));
   for (const std::string& name : files) {
-    if (is_draft(name)) RETURN_IF_ERROR(disk.remove(path_in(directory_, name)));
+    if (is_draft(name)) RETURN_IF_ERROR(blobs_.remove(path_in(directory_, name)));
   }
   std::vector<std::string> needed;
   for (const PieceName& piece : copier_->pieces()) needed.push_back(path_in(directory_, piece.to_string()));
@@ -229,12 +273,11 @@ Result<uint64_t> PartWriter::tidy_and_measure() const {
     needed.push_back(path_in(directory_, segment.to_string()));
   uint64_t bytes = 0;
   for (const std::string& path : needed) {
-    const Result<std::unique_ptr<io::File>> file = disk.open(path, {.read_only = true});
-    const Status whole = file.ok() ? check_end_of_backup_file(**file) : file.status();
+    const Result<std::unique_ptr<BlobReader>> file = blobs_.open(path);
+    const Status whole = file.ok() && !blobs_.is_bucket() ? check_end_of_backup_file(**file) : file.status();
     if (is_unreadable(whole)) return error(Code::unavailable, "{}: {}", path, whole.message());
     RETURN_IF_ERROR(whole);
-    ASSIGN_OR_RETURN(const uint64_t size, (*file)->size());
-    bytes += size;
+    bytes += (*file)->size();
   }
   return bytes;
 }

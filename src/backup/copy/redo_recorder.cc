@@ -35,12 +35,12 @@ storage::StoreOptions options_of_recorder(const BackupPlan& plan) {
 
 }  // namespace
 
-Result<std::unique_ptr<RedoRecorder>> RedoRecorder::open(io::Environment& environment,
+Result<std::unique_ptr<RedoRecorder>> RedoRecorder::open(io::Environment& environment, BlobStore& blobs,
                                                          const std::string& directory, const BackupPlan& plan,
                                                          const std::vector<io::Address>& keepers,
                                                          const std::vector<std::string>& files,
                                                          const log::TimelinePoint& base) {
-  std::unique_ptr<RedoRecorder> recorder(new RedoRecorder(environment, directory, plan, keepers));
+  std::unique_ptr<RedoRecorder> recorder(new RedoRecorder(environment, blobs, directory, plan, keepers));
   std::vector<SegmentName>& segments = recorder->segments_;
   for (auto file = files.rbegin(); file != files.rend(); ++file) {
     const std::optional<SegmentName> segment = SegmentName::parse(*file);
@@ -48,7 +48,7 @@ Result<std::unique_ptr<RedoRecorder>> RedoRecorder::open(io::Environment& enviro
     if (segments.empty() || segment->end == segments.back().start) {
       segments.push_back(*segment);
     } else {
-      RETURN_IF_ERROR(environment.disk().remove(path_in(directory, *file)));
+      RETURN_IF_ERROR(blobs.remove(path_in(directory, *file)));
     }
   }
   std::ranges::reverse(segments);
@@ -59,9 +59,10 @@ Result<std::unique_ptr<RedoRecorder>> RedoRecorder::open(io::Environment& enviro
   return recorder;
 }
 
-RedoRecorder::RedoRecorder(io::Environment& environment, std::string directory, BackupPlan plan,
-                           const std::vector<io::Address>& keepers)
+RedoRecorder::RedoRecorder(io::Environment& environment, BlobStore& blobs, std::string directory,
+                           BackupPlan plan, const std::vector<io::Address>& keepers)
     : environment_(environment),
+      blobs_(blobs),
       directory_(std::move(directory)),
       plan_(std::move(plan)),
       shards_(plan_.shards()),
@@ -75,7 +76,7 @@ Status RedoRecorder::resume_provenance(const std::vector<std::string>& files,
       has_redo ? log::TimelinePoint() : base;  // Redo with no such file is from before timelines.
   if (std::ranges::count(files, point_file_name) != 0) {
     const std::string path = path_in(directory_, point_file_name);
-    ASSIGN_OR_RETURN(const std::string file, environment_.disk().read_file(path));
+    ASSIGN_OR_RETURN(const std::string file, blobs_.read(path));
     const Result<log::TimelinePoint> saved = decode_point_file(file);
     RETURN_IF_ERROR(saved.status().with_context(path));
     point = *saved;
@@ -96,7 +97,7 @@ Status RedoRecorder::save_point(Lsn at_least) {
   const std::lock_guard one_at_a_time(saving_point_);
   if (is_saved()) return {};
   const log::TimelinePoint point = source_.provenance().point();
-  RETURN_IF_ERROR(save_backup_file(environment_.disk(), directory_, point_file_name, encode_fields(point)));
+  RETURN_IF_ERROR(save_backup_file(blobs_, directory_, point_file_name, encode_fields(point)));
   saved_point_ = point;
   return {};
 }
@@ -119,9 +120,10 @@ Status RedoRecorder::check_segments() {
     const SegmentName segment = unchecked_.back();
     const std::string path = path_in(directory_, segment.to_string());
     const Status read = io::run_task(environment_, io::worker_index() + 1, [&]() -> Status {
-      ASSIGN_OR_RETURN(const std::string file, environment_.disk().read_file(path));
+      ASSIGN_OR_RETURN(const std::string file, blobs_.read(path));
       RETURN_IF_ERROR(body_of_backup_file(file).status());
-      return read_segment(environment_.disk(), directory_, plan_.id, segment, {}).status();
+      return read_segment(blobs_, directory_, plan_.id, segment, {}, io::master_keys_of(environment_))
+          .status();
     });
     if (is_unreadable(read)) {
       spdlog::warn("{} is of no use, so the pages that have changed will be copied again: {}", path,
@@ -155,6 +157,7 @@ Status RedoRecorder::record_more() {
   times_found_freed_ = read.is(Code::not_found) ? times_found_freed_ + 1 : 0;
   if (times_found_freed_ >= tries_before_giving_log_up) RETURN_IF_ERROR(skip_freed_log());
   if (read.ok()) RETURN_IF_ERROR(take(batch));
+  if (io::is_cancelled()) return {};
   if (unsaved_bytes_ >= full_segment_bytes || io::now() - saved_at_ >= saving_interval)
     RETURN_IF_ERROR(save());
   report();
@@ -183,9 +186,10 @@ Status RedoRecorder::save() {
   const absl::Cleanup done = [this] { is_saving_ = false; };
   RETURN_IF_ERROR(save_point(no_lsn));  // Within a timeline, the names of the segments tell the position.
   const SegmentName name{segments_.back().end, recorded_};
-  RETURN_IF_ERROR(write_segment(environment_.disk(), directory_, plan_.id, name, unsaved_).status());
+  RETURN_IF_ERROR(
+      write_segment(blobs_, directory_, plan_.id, name, unsaved_, io::master_keys_of(environment_)).status());
   // A power cut that lost this name and kept a later one would leave a gap, and make all pieces stale.
-  RETURN_IF_ERROR(environment_.disk().sync_directory(directory_));
+  RETURN_IF_ERROR(blobs_.sync_directory(directory_));
   segments_.push_back(name);
   unsaved_ = ExcerptsByShard(storage::shard_count);
   unsaved_bytes_ = 0;
@@ -215,17 +219,16 @@ Status RedoRecorder::start_at(Lsn position) {
 // An empty segment marks the place. It is written before the old ones go, so some start is always on disk.
 Status RedoRecorder::drop_segments_until(Lsn position) {
   const SegmentName mark{position, position};
-  RETURN_IF_ERROR(
-      write_segment(environment_.disk(), directory_, plan_.id, mark, ExcerptsByShard(storage::shard_count))
-          .status());
+  RETURN_IF_ERROR(write_segment(blobs_, directory_, plan_.id, mark, ExcerptsByShard(storage::shard_count),
+                                io::master_keys_of(environment_))
+                      .status());
   recorded_ = std::max(recorded_, position);
   std::vector<SegmentName> dropped;
   for (const SegmentName& old : std::exchange(segments_, {mark})) {
     if (old != mark) (old.end > position ? segments_ : dropped).push_back(old);
   }
   CHECK(segments_.size() == 1 || segments_[1].start == position);  // RR2.
-  for (const SegmentName& old : dropped)
-    RETURN_IF_ERROR(remove_if_present(environment_.disk(), path_in(directory_, old.to_string())));
+  for (const SegmentName& old : dropped) RETURN_IF_ERROR(blobs_.remove(path_in(directory_, old.to_string())));
   return {};
 }
 

@@ -17,7 +17,7 @@ namespace spillway::backup {
 class RedoRecorder {
  public:
   // It goes on from the segments among `files`, and removes those that a gap cuts off from the newest.
-  static Result<std::unique_ptr<RedoRecorder>> open(io::Environment& environment,
+  static Result<std::unique_ptr<RedoRecorder>> open(io::Environment& environment, BlobStore& blobs,
                                                     const std::string& directory, const BackupPlan& plan,
                                                     const std::vector<io::Address>& keepers,
                                                     const std::vector<std::string>& files,
@@ -47,7 +47,7 @@ class RedoRecorder {
   Result<log::Lineage> confirm_lineage();
 
  private:
-  RedoRecorder(io::Environment& environment, std::string directory, BackupPlan plan,
+  RedoRecorder(io::Environment& environment, BlobStore& blobs, std::string directory, BackupPlan plan,
                const std::vector<io::Address>& keepers);
 
   Status resume_provenance(const std::vector<std::string>& files, const log::TimelinePoint& base);
@@ -59,6 +59,7 @@ class RedoRecorder {
   void report();
 
   io::Environment& environment_;
+  BlobStore& blobs_;
   const std::string directory_;
   const BackupPlan plan_;
   const storage::ShardSet shards_;

@@ -11,15 +11,15 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/formats.h"
 
 namespace spillway::backup {
 namespace {
 
 constexpr Bytes backup_magic = "SPILLBAK";
-constexpr uint32_t backup_format_version = 5;
+constexpr uint32_t backup_format_version = formats::backup.version;
 constexpr uint32_t oldest_backup_format_version = 2;  // Only its label differs.
 constexpr size_t trailer_bytes = sizeof(uint64_t) + sizeof(uint32_t);
-constexpr const char* draft_suffix = ".new";
 // A commit's sync may queue behind one write, if the backup goes to a disk of the cluster.
 constexpr size_t write_bytes = 256 * KiB;
 
@@ -27,18 +27,16 @@ static_assert(backup_file_header_bytes == backup_magic.size() + sizeof backup_fo
 
 }  // namespace
 
-Result<BackupFileWriter> BackupFileWriter::create(io::Disk& disk, std::string path) {
-  ASSIGN_OR_RETURN(auto draft, disk.open(path + draft_suffix, {.create = true, .direct = true}));
-  ASSIGN_OR_RETURN(const uint64_t left_over, draft->size());
-  if (left_over != 0) RETURN_IF_ERROR(draft->truncate(0));
-  BackupFileWriter writer(disk, std::move(path), std::move(draft));
+Result<BackupFileWriter> BackupFileWriter::create(BlobStore& blobs, const std::string& path, bool is_new) {
+  ASSIGN_OR_RETURN(std::unique_ptr<BlobWriter> blob, blobs.create(path, is_new));
+  BackupFileWriter writer(std::move(blob));
   RETURN_IF_ERROR(writer.append(backup_magic));
   RETURN_IF_ERROR(writer.append(bytes_of(backup_format_version)));
   return writer;
 }
 
-BackupFileWriter::BackupFileWriter(io::Disk& disk, std::string path, std::unique_ptr<io::File> draft)
-    : disk_(&disk), path_(std::move(path)), draft_(std::move(draft)), buffer_(write_bytes) {}
+BackupFileWriter::BackupFileWriter(std::unique_ptr<BlobWriter> blob)
+    : blob_(std::move(blob)), buffer_(write_bytes) {}
 
 Status BackupFileWriter::append(Bytes bytes) {
   checksum_ = crc32c(bytes, checksum_);
@@ -59,22 +57,21 @@ Result<uint64_t> BackupFileWriter::finish() {
   RETURN_IF_ERROR(append(bytes_of(end_of_body - backup_file_header_bytes)));
   RETURN_IF_ERROR(append(bytes_of(uint32_t{checksum_})));
   RETURN_IF_ERROR(write_buffer());
-  RETURN_IF_ERROR(draft_->sync());  // BF1.
-  RETURN_IF_ERROR(disk_->rename(path_ + draft_suffix, path_));
+  RETURN_IF_ERROR(blob_->finish());
   return written_;
 }
 
 Status BackupFileWriter::write_buffer() {
-  RETURN_IF_ERROR(draft_->write(written_, buffer_.bytes().substr(0, buffered_)));
+  RETURN_IF_ERROR(blob_->append(buffer_.bytes().substr(0, buffered_)));
   written_ += std::exchange(buffered_, 0);
   return {};
 }
 
-Status save_backup_file(io::Disk& disk, const std::string& directory, std::string_view name, Bytes body) {
-  ASSIGN_OR_RETURN(BackupFileWriter file, BackupFileWriter::create(disk, path_in(directory, name)));
+Status save_backup_file(BlobStore& blobs, const std::string& directory, std::string_view name, Bytes body) {
+  ASSIGN_OR_RETURN(BackupFileWriter file, BackupFileWriter::create(blobs, path_in(directory, name)));
   RETURN_IF_ERROR(file.append(body));
   RETURN_IF_ERROR(file.finish().status());
-  return disk.sync_directory(directory);
+  return blobs.sync_directory(directory);
 }
 
 Result<Bytes> body_of_backup_file(Bytes file) {
@@ -103,8 +100,8 @@ uint32_t version_of_backup_file(Bytes file) {
   return header.get<uint32_t>();
 }
 
-Status check_end_of_backup_file(io::File& file) {
-  ASSIGN_OR_RETURN(const uint64_t size, file.size());
+Status check_end_of_backup_file(BlobReader& file) {
+  const uint64_t size = file.size();
   if (size >= backup_file_header_bytes + trailer_bytes) {
     std::string trailer(trailer_bytes, '\0');
     RETURN_IF_ERROR(file.read(size - trailer_bytes, trailer));
@@ -114,13 +111,6 @@ Status check_end_of_backup_file(io::File& file) {
   }
   return error(Code::corrupt, "it is damaged: it has been cut short");
 }
-
-Status remove_if_present(io::Disk& disk, const std::string& path) {
-  const Status removed = disk.remove(path);
-  return removed.is(Code::not_found) ? Status() : removed;
-}
-
-bool is_draft(std::string_view name) { return name.ends_with(draft_suffix); }
 
 std::string numbered_name(std::string_view word, uint64_t first, uint64_t second) {
   return fmt::format("{}-{:016x}-{:016x}", word, first, second);

@@ -1,37 +1,33 @@
 // The frame that every file of a backup has: a magic word and the format's version, the body,
 // zeros up to a whole block, and then the body's size and a checksum of all the rest.
-//   BF1. A file gets its name only when all of it is durable. So after a crash, each file that is listed
-//        is whole. The name itself is durable once the directory has been synced.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <string>
 
-#include "io/disk.h"
+#include "backup/blobs/blob_store.h"
 
 namespace spillway::backup {
 
 inline constexpr size_t backup_file_header_bytes = 12;
 inline constexpr uint32_t first_version_with_unfinished_mark = 4;
+// The body of a piece or a segment begins with this, in the place of the backup's id, if it is encrypted.
+inline constexpr Bytes encryption_mark = "SPILLGCM";
 
-// It writes past the kernel's cache. Otherwise gigabytes would gather there, and reach the disk in a burst
-// behind which a commit's sync has to wait.
 class BackupFileWriter {
  public:
-  static Result<BackupFileWriter> create(io::Disk& disk, std::string path);
+  static Result<BackupFileWriter> create(BlobStore& blobs, const std::string& path, bool is_new = false);
 
   Status append(Bytes bytes);
   // Returns the size of the file.
   Result<uint64_t> finish();
 
  private:
-  BackupFileWriter(io::Disk& disk, std::string path, std::unique_ptr<io::File> draft);
+  explicit BackupFileWriter(std::unique_ptr<BlobWriter> blob);
   Status write_buffer();
 
-  io::Disk* disk_;
-  std::string path_;
-  std::unique_ptr<io::File> draft_;
+  std::unique_ptr<BlobWriter> blob_;
   io::AlignedBuffer buffer_;
   size_t buffered_ = 0;
   uint64_t written_ = 0;
@@ -39,20 +35,14 @@ class BackupFileWriter {
 };
 
 // Writes a small file, and syncs its directory.
-Status save_backup_file(io::Disk& disk, const std::string& directory, std::string_view name, Bytes body);
+Status save_backup_file(BlobStore& blobs, const std::string& directory, std::string_view name, Bytes body);
 
 // Fails as corrupt if the file is damaged, and as invalid_argument if it is of another format version.
 Result<Bytes> body_of_backup_file(Bytes file);
 uint32_t version_of_backup_file(Bytes file);
 
 // Whether the file ends as its frame says, which takes one small read. Fails as corrupt if it does not.
-Status check_end_of_backup_file(io::File& file);
-
-// It is no error if the file has gone already.
-Status remove_if_present(io::Disk& disk, const std::string& path);
-
-// Whether it is what a writer leaves behind when it is interrupted.
-bool is_draft(std::string_view name);
+Status check_end_of_backup_file(BlobReader& file);
 
 // Pieces are named by a word and two numbers, as in pages-000000000000002a-00000000075bcd15.
 std::string numbered_name(std::string_view word, uint64_t first, uint64_t second);

@@ -35,6 +35,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "backup/blobs/directory_store.h"
 #include "backup/format/backup_file.h"
 #include "backup/format/fields.h"
 #include "backup/format/label_upgrade.h"
@@ -133,8 +134,8 @@ std::optional<Tombstone> Tombstone::parse(std::string_view name) {
 bool is_file_of_backup(std::string_view name) {
   if (is_draft(name)) name = name.substr(0, name.rfind('.'));
   return name == plan_file_name || name == label_file_name || name == expiry_mark_name ||
-         name == unfinished_mark_name || name == point_file_name || PieceName::parse(name) ||
-         SegmentName::parse(name) || Tombstone::parse(name);
+         name == unfinished_mark_name || name == point_file_name || name == claim_name ||
+         PieceName::parse(name) || SegmentName::parse(name) || Tombstone::parse(name);
 }
 
 Result<log::TimelinePoint> decode_point_file(Bytes file) {

@@ -31,6 +31,8 @@ inline constexpr std::string_view label_file_name = "label";
 inline constexpr std::string_view point_file_name = "history";
 // An empty file, which says that nobody relies on the backup yet (BL3).
 inline constexpr std::string_view unfinished_mark_name = "unfinished";
+// Only in a bucket. It says which writer has taken the part up last (PW1).
+inline constexpr std::string_view claim_name = "claim";
 // Says that the backup is about to be removed. It is empty, or on a full disk the renamed point file.
 inline constexpr std::string_view expiry_mark_name = "expired";
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "backup/format/backup_file.h"
+#include "backup/format/data_key.h"
 #include "backup/format/label.h"
 
 namespace spillway::backup {
@@ -19,8 +20,9 @@ struct Piece {
 
   std::vector<Page> pages;  // One for each slot.
 
-  // The result points into `file`.
-  static Result<Piece> decode(Bytes file, const BackupPlan& plan, const PieceName& name);
+  // The result points into `file`, which is decrypted in its place.
+  static Result<Piece> decode(std::string& file, const BackupPlan& plan, const PieceName& name,
+                              const io::MasterKeys& keys);
 };
 
 // The pieces of one extent: that of a backup, then that of its base, and so on.
@@ -37,25 +39,37 @@ struct PieceChain {
 
   // The image of each page by its slot, or an empty one. It reads the bases only as far as it has to.
   // `directory` holds the backups.
-  Result<std::vector<std::string>> read_images(io::Disk& disk, const std::string& directory) const;
+  Result<std::vector<std::string>> read_images(BlobStore& blobs, const std::string& directory,
+                                               const io::MasterKeys& keys) const;
   static auto fields(auto& c) { return std::tie(c.links); }
 };
 
+// The id of the master key under which a piece was written. Empty if it is not encrypted.
+Result<std::string> master_key_of_piece(BlobStore& blobs, const std::string& path);
+
 class PieceWriter {
  public:
-  static Result<PieceWriter> create(io::Disk& disk, const std::string& directory, const BackupPlan& plan,
-                                    const PieceName& name);
+  // See BlobStore::create() for `is_new`.
+  static Result<PieceWriter> create(BlobStore& blobs, const std::string& directory, const BackupPlan& plan,
+                                    const PieceName& name, const io::MasterKeys& keys, bool is_new = false);
 
   // At most one of these for each page, in any order.
   Status add_image(Bytes image);
   Status add_unchanged(PageId id, Lsn version);
   // Returns the size of the file.
-  Result<uint64_t> finish() { return file_.finish(); }
+  Result<uint64_t> finish();
 
  private:
-  explicit PieceWriter(BackupFileWriter file) : file_(std::move(file)) {}
+  PieceWriter(BackupFileWriter file, std::optional<DataKey> key)
+      : file_(std::move(file)), key_(std::move(key)) {}
+
+  Status append(Bytes bytes);
+  Status seal_block(bool is_last);
 
   BackupFileWriter file_;
+  std::optional<DataKey> key_;
+  std::string unsealed_;
+  uint64_t sealed_blocks_ = 0;
 };
 
 }  // namespace spillway::backup

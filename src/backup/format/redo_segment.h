@@ -6,6 +6,7 @@
 
 #include "backup/format/backup_file.h"
 #include "backup/format/label.h"
+#include "io/master_key.h"
 #include "page/redo.h"
 
 namespace spillway::backup {
@@ -30,11 +31,13 @@ Status for_each_in_excerpt(Bytes excerpt, Visit visit) {
 using ExcerptsByShard = std::vector<std::string>;
 
 // Returns the size of the file.
-Result<uint64_t> write_segment(io::Disk& disk, const std::string& directory, BackupId backup,
-                               const SegmentName& name, const ExcerptsByShard& excerpts);
+Result<uint64_t> write_segment(BlobStore& blobs, const std::string& directory, BackupId backup,
+                               const SegmentName& name, const ExcerptsByShard& excerpts,
+                               const io::MasterKeys& keys);
 
 // It reads and checks only the sections of the `wanted` shards.
-Result<ExcerptsByShard> read_segment(io::Disk& disk, const std::string& directory, BackupId backup,
-                                     const SegmentName& name, const storage::ShardSet& wanted);
+Result<ExcerptsByShard> read_segment(BlobStore& blobs, const std::string& directory, BackupId backup,
+                                     const SegmentName& name, const storage::ShardSet& wanted,
+                                     const io::MasterKeys& keys);
 
 }  // namespace spillway::backup

@@ -135,7 +135,12 @@ Result<std::optional<std::string>> find_lost_successor(const ArchivedLog& log, c
     if (!listed.is(Code::not_found)) RETURN_IF_ERROR(listed);
   }
   const auto follows = [&](const ArchiveFile& file) {
-    return file.name.start > newest.name.start && !is_empty(log, file);
+    if (file.name.start > newest.name.start) return !is_empty(log, file);
+    // Packed log is not cut, so the copy that a repair has made may begin earlier. One with the same start may
+    // be a mere second copy, and counts only if nothing is left to follow it.
+    if (file.name.timeline.id != newest.name.timeline.id || file.name.reach() <= whole->end) return false;
+    const Result<ArchiveExcerpt> copy = log.read(file, {.from = file.name.start});
+    return copy.ok() && copy->end > whole->end && (file.name.start < newest.name.start || copy->end >= end);
   };
   if (std::ranges::any_of(listing.files, follows)) return none;
   return std::optional(fmt::format("files are missing: {} has written the log from position {} on, after {}",
@@ -170,7 +175,7 @@ Result<std::optional<std::string>> find_log_on_one_server(const ArchivedLog& log
 std::optional<std::string> find_lost_node(const ArchivedLog& log, size_t keeper_count) {
   std::set<std::string> nodes;
   for (const ArchiveFile& file : log.files) nodes.insert(file.node);
-  if (nodes.size() >= keeper_count) return std::nullopt;
+  if (nodes.size() >= keeper_count || nodes.contains(std::string(shared_log_name))) return std::nullopt;
   return fmt::format("files are missing: the cluster had {} keepers, and the archive has the log of only {}",
                      keeper_count, nodes.size());
 }
@@ -196,8 +201,7 @@ Result<std::vector<std::string>> find_archive_damage(io::Environment& environmen
                                                      const ShowProgress& show) {
   std::vector<FileCopy> copies;
   for (const ArchiveFile& file : log.files) {
-    if (from < file.name.start + archive_file_reach)
-      copies.push_back({&file, std::max(file.name.start, from)});
+    if (from < file.name.reach()) copies.push_back({&file, std::max(file.name.start, from)});
   }
   ProgressMeter meter(show, "checking every copy of the archive", copies.size());
   RETURN_IF_ERROR(for_each_in_parallel(

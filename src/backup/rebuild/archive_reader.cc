@@ -14,7 +14,9 @@
 namespace spillway::backup {
 namespace {
 
-constexpr size_t archive_files_at_once = 4;
+// In bytes of log. A quiet cluster's objects are small, and it takes many at once to hide a bucket's latency.
+constexpr uint64_t most_read_ahead_bytes = 4 * archive_file_reach;
+constexpr size_t archive_files_at_once = 32;
 constexpr io::Duration time_to_be_archived = std::chrono::seconds(5);
 constexpr io::Duration time_between_looks = std::chrono::milliseconds(200);
 
@@ -28,7 +30,12 @@ class ArchiveReader {
         files_(log.files),
         target_(target),
         keepers_(target.keepers.empty() ? backup.keepers : target.keepers),
-        query_{log.cluster, backup.position, target.until, backup.plan.layout, wanted},
+        query_{.cluster = log.cluster,
+               .from = backup.position,
+               .until = target.until,
+               .layout = backup.plan.layout,
+               .wanted = wanted,
+               .needs_keys = true},
         take_(take),
         show_(show),
         end_{backup.position, backup.position, backup.point().timeline},
@@ -96,7 +103,7 @@ class ArchiveReader {
     size_t most_files = archive_files_at_once;
     for (const ArchiveFile& file : log_.files_around(position) | std::views::reverse) {
       if (later_tick_ || end_.read_until != position) break;
-      if (file.name.has_ticks() == has_ticks && !exhausted_.contains(&file))
+      if (file.name.has_ticks() == has_ticks && position < file.name.reach() && !exhausted_.contains(&file))
         RETURN_IF_ERROR(read_from(&file - files_.data(), std::exchange(most_files, 1)));
     }
     return {};
@@ -139,7 +146,8 @@ class ArchiveReader {
   Status read_unconfirmed_tail() {
     ArchiveQuery query = query_;
     query.from = end_.read_until;
-    ASSIGN_OR_RETURN(const ArchiveExcerpt tail, log_.read_unconfirmed_tail(query));
+    ASSIGN_OR_RETURN(const ArchiveExcerpt tail,
+                     log_.read_unconfirmed_tail(query, io::master_keys_of(environment_)));
     return advance(tail, log_.continuation.lineage.current());
   }
 
@@ -217,21 +225,30 @@ class ArchiveReader {
   // A node's next file nearly always begins where its last one ends, so some of them are read meanwhile.
   Status read_from(size_t first, size_t most_files) {
     std::vector<const ArchiveFile*> batch{&files_[first]};
+    const auto size_of = [](const ArchiveFile& file) { return file.name.reach() - file.name.start; };
+    uint64_t bytes = size_of(files_[first]);
     for (size_t next = first + 1; next < files_.size() && batch.size() < most_files; ++next) {
-      if (files_[next].name.start > batch.back()->name.start + archive_file_reach) break;
-      if (files_[next].node == files_[first].node) batch.push_back(&files_[next]);
+      const ArchiveFile& file = files_[next];
+      if (file.name.start > batch.back()->name.reach() || bytes + size_of(file) > most_read_ahead_bytes)
+        break;
+      if (file.node != files_[first].node) continue;
+      batch.push_back(&file);
+      bytes += size_of(file);
     }
     std::vector<Result<ArchiveExcerpt>> excerpts(batch.size(), ArchiveExcerpt());
     RETURN_IF_ERROR(for_each_in_parallel(environment_, batch.size(), batch.size(), [&](size_t index) {
       ArchiveQuery query = query_;
       query.from = index == 0 ? end_.read_until : batch[index]->name.start;
       excerpts[index] = log_.read(*batch[index], query);
-      return is_unreadable(excerpts[index].status()) ? Status() : excerpts[index].status();
+      // The reading may end before a file whose key is missing.
+      const Status& status = excerpts[index].status();
+      return is_unreadable(status) || status.is(Code::not_permitted) ? Status() : status;
     }));
 
     for (size_t index = 0;
          index < batch.size() && (index == 0 || batch[index]->name.start == end_.read_until); ++index) {
       if (const Status& failure = excerpts[index].status(); !failure.ok()) {  // AR3.
+        if (failure.is(Code::not_permitted)) return failure;
         if (unreadable_.emplace(batch[index]->describe(), failure.message()).second)
           show_(fmt::format("looking for another copy: {}", failure.message()));
         break;

@@ -208,8 +208,8 @@ TEST(ArchiveWithoutTicks, EndsWithTheLastCommitThatOnlyItsNotesHold) {
 TEST(ArchiveReader, AFileOfALaterFormatIsNamed) {
   HandmadeArchive::tell([](HandmadeArchive& archive) {
     archive.add_file("a", 0, {100s});
-    ASSERT_OK(archive.disk().append(HandmadeArchive::directory_of("a") + "/0000000000000064.v4", 0, "?"));
-    EXPECT_THAT(archive.chunks().status().to_string(), HasSubstr("0064.v4 has format version 4"));
+    ASSERT_OK(archive.disk().append(HandmadeArchive::directory_of("a") + "/0000000000000064.v5", 0, "?"));
+    EXPECT_THAT(archive.chunks().status().to_string(), HasSubstr("0064.v5 has format version 5"));
   });
 }
 

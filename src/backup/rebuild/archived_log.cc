@@ -25,8 +25,7 @@ Result<bool> is_fork(const ArchivedLog& log, const ArchivedTimeline& timeline,
   };
   if (std::ranges::any_of(timelines, is_rival)) return true;
   for (const ArchiveFile& file : log.files) {
-    if (file.name.timeline.id != timeline.parent || file.name.start + archive_file_reach <= timeline.start)
-      continue;
+    if (file.name.timeline.id != timeline.parent || file.name.reach() <= timeline.start) continue;
     if (file.name.start >= timeline.start) return true;
     ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, {.from = timeline.start}));
     if (excerpt.end > timeline.start || excerpt.stop == ArchiveExcerpt::Stop::gap) return true;
@@ -76,11 +75,20 @@ Result<ArchiveListing> list_archive(ArchivedLog& log, const ShowProgress& show) 
   return listing;
 }
 
+void note_reaches(ArchivedLog& log) {
+  log.reaches.clear();
+  Lsn furthest{};
+  for (const ArchiveFile& file : log.files)
+    furthest = log.reaches.emplace_back(std::max(furthest, file.name.reach()));
+}
+
 Status follow_backup(ArchivedLog& log, const ArchiveListing& listing) {
   log.tails = listing.tails;
+  log.heads = listing.heads;
   log.files = listing.files;
   log.unreadable_directories = listing.unreadable_directories;
   log.continuation = {};
+  note_reaches(log);
 
   std::set<ArchivedTimeline> all;
   for (const ArchiveFile& file : log.files) all.insert(file.name.timeline);
@@ -92,6 +100,7 @@ Status follow_backup(ArchivedLog& log, const ArchiveListing& listing) {
   std::erase_if(log.files, [&](const ArchiveFile& file) {
     return file.name.start >= log.continuation.lineage.end_of(file.name.timeline.id);
   });
+  note_reaches(log);
   if (!log.files.empty()) return {};
   if (!log.unreadable_directories.empty()) return log.unreadable_directories.begin()->second;
   return error(Code::not_found, "there is no archive of the backup's cluster in {}", log.name);
@@ -121,9 +130,8 @@ Status ArchivedLog::list_again(Lsn read_until, const ShowProgress& show) {
 }
 
 std::span<const ArchiveFile> ArchivedLog::files_around(Lsn position) const {
-  const auto reach_of = [](const ArchiveFile& file) { return file.name.start + archive_file_reach; };
   const auto start_of = [](const ArchiveFile& file) { return file.name.start; };
-  return {std::ranges::upper_bound(files, position, {}, reach_of),
+  return {files.begin() + (std::ranges::upper_bound(reaches, position) - reaches.begin()),
           std::ranges::upper_bound(files, position, {}, start_of)};
 }
 
@@ -135,7 +143,7 @@ Result<ArchiveExcerpt> ArchivedLog::read(const ArchiveFile& file, ArchiveQuery q
   ASSIGN_OR_RETURN(ArchiveExcerpt excerpt, file.repository->read_archive(file.path, query));
   // Otherwise a restore would end at a position that the log has never reached.
   if (std::max(query.from, excerpt.changed_until) <= excerpt.end &&
-      excerpt.end <= std::max(query.from, file.name.start + archive_file_reach))
+      excerpt.end <= std::max(query.from, file.name.reach()))
     return excerpt;
   return error(Code::corrupt, "{} is damaged: it cannot end at position {}", file.describe(), excerpt.end);
 }
@@ -147,8 +155,10 @@ Result<ArchiveExcerpt> ArchivedLog::probe(const ArchiveFile& file, const Archive
 }
 
 // One that begins before the end is of no use: a later writer may have cut it off.
-Result<ArchiveExcerpt> ArchivedLog::read_unconfirmed_tail(const ArchiveQuery& query) const {
+Result<ArchiveExcerpt> ArchivedLog::read_unconfirmed_tail(const ArchiveQuery& query,
+                                                          const io::MasterKeys& keys) const {
   std::string longest;
+  Lsn longest_end{};
   std::set<std::string> nodes;
   for (const ArchiveFile& file : tails | std::views::reverse) {
     if (file.name.start > query.from || file.name.timeline.id != continuation.lineage.current()) continue;
@@ -158,13 +168,12 @@ Result<ArchiveExcerpt> ArchivedLog::read_unconfirmed_tail(const ArchiveQuery& qu
     RETURN_IF_ERROR(content.status());
     Decoder in(*content);
     while (const std::optional<ArchiveChunk> chunk = ArchiveChunk::read(cluster, in)) {
-      if (chunk->start != query.from) continue;
-      std::string encoded;
-      chunk->write(cluster, encoded);
-      if (encoded.size() > longest.size()) longest = std::move(encoded);
+      if (chunk->start != query.from || chunk->end() <= longest_end) continue;
+      longest = chunk->encoded;
+      longest_end = chunk->end();
     }
   }
-  return ArchiveExcerpt::of(longest, query);
+  return ArchiveExcerpt::of(longest, query, keys);
 }
 
 }  // namespace spillway::backup

@@ -22,7 +22,9 @@ struct ArchivedLog {
   log::TimelinePoint backup;
   io::WallTime until = io::WallTime::max();
   std::vector<ArchiveFile> tails;
+  std::vector<ArchiveFile> heads;
   io::WallTime listed_at;
+  std::vector<Lsn> reaches;  // For each file, the furthest that it or any before it may reach.
 
   // A copy that was put back after `until` does not count: the log is the one that there was at that time.
   static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,
@@ -41,7 +43,7 @@ struct ArchivedLog {
   // The most that any keeper held beyond the end of the archive, where the query begins, when it had no
   // writer. Each commit in it was acknowledged or is of unknown fate, so it is right to restore if no writer
   // followed.
-  Result<ArchiveExcerpt> read_unconfirmed_tail(const ArchiveQuery& query) const;
+  Result<ArchiveExcerpt> read_unconfirmed_tail(const ArchiveQuery& query, const io::MasterKeys& keys) const;
 };
 
 }  // namespace spillway::backup

@@ -72,7 +72,10 @@ class Rebuild {
                                                         label_.point(), show_, options_.target.until));
     ASSIGN_OR_RETURN(const ArchiveEnd end,
                      read_archive(environment_, log, label_, options_.target, options_.shards, take, show_));
-    return RestorePoint{end.position, end.time, end.timeline};
+    RestorePoint point{end.position, end.time, end.timeline};
+    ASSIGN_OR_RETURN(point.later_heads,
+                     read_archived_heads(environment_, log, label_.plan.began_at, end.read_until));
+    return point;
   }
 
   Status build_extents(TakeExtent take) {

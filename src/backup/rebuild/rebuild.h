@@ -6,6 +6,7 @@
 #pragma once
 
 #include "backup/rebuild/archive_reader.h"
+#include "backup/rebuild/archived_heads.h"
 #include "backup/repository/catalog.h"
 
 namespace spillway::backup {
@@ -24,7 +25,8 @@ struct RestorePoint {
   Lsn position{};
   io::WallTime as_of;
   log::TimelineId timeline{};
-  std::string signed_head;  // That of the label. Later ones are in the pages.
+  std::string signed_head;  // That of the label.
+  ArchivedHeads later_heads;
 };
 
 // Is given the image of each page by its slot, or an empty one. Tasks on several workers call it at once.

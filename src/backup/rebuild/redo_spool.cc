@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "backup/format/redo_segment.h"
-#include "base/checksum.h"
 
 namespace spillway::backup {
 namespace {
@@ -21,12 +20,12 @@ Status RedoSpool::add(storage::ExtentId extent, const page::Record& record) {
 
 Status RedoSpool::spill() {
   if (!file_) {
-    ASSIGN_OR_RETURN(file_, disk_.open_temporary(directory_));
+    ASSIGN_OR_RETURN(std::unique_ptr<io::File> file, disk_.open_temporary(directory_));
+    file_ = std::make_unique<io::ScratchFile>(std::move(file));
   }
   std::string unwritten;
   const auto write = [&]() -> Status {
-    RETURN_IF_ERROR(file_->write(file_bytes_, unwritten));
-    file_bytes_ += unwritten.size();
+    RETURN_IF_ERROR(file_->append(unwritten));
     unwritten.clear();
     return {};
   };
@@ -34,8 +33,7 @@ Status RedoSpool::spill() {
     ExtentRedo& redo = redo_[extent];
     if (redo.newest.empty()) continue;
     const std::string excerpt = std::exchange(redo.newest, {});
-    redo.spills.push_back(
-        {file_bytes_ + unwritten.size(), static_cast<uint32_t>(excerpt.size()), crc32c(excerpt)});
+    redo.spills.push_back({file_->size() + unwritten.size(), static_cast<uint32_t>(excerpt.size())});
     unwritten += excerpt;
     if (unwritten.size() >= spool_write_bytes) RETURN_IF_ERROR(write());
   }
@@ -65,10 +63,11 @@ Status RedoSpool::replay(storage::ExtentId extent,
   std::string excerpt;
   for (const Spill& spill : found->second.spills) {
     excerpt.resize(spill.size);
-    RETURN_IF_ERROR(file_->read(spill.offset, excerpt));
-    if (crc32c(excerpt) != spill.checksum) {
+    const Status read = file_->read(spill.offset, excerpt);
+    if (read.is(Code::corrupt)) {  // That would speak of the backup.
       return error(Code::io_error, "a temporary file in {} did not read back as it was written", directory_);
     }
+    RETURN_IF_ERROR(read);
     RETURN_IF_ERROR(for_each_in_excerpt(excerpt, apply));
   }
   return for_each_in_excerpt(found->second.newest, apply);

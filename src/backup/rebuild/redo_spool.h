@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "io/disk.h"
+#include "io/scratch_file.h"
 #include "page/redo.h"
 #include "storage/placement/layout.h"
 
@@ -34,7 +34,6 @@ class alignas(64) RedoSpool {
   struct Spill {
     uint64_t offset;
     uint32_t size;
-    uint32_t checksum;
   };
 
   struct ExtentRedo {
@@ -49,8 +48,7 @@ class alignas(64) RedoSpool {
   const uint64_t memory_bytes_;
   absl::flat_hash_map<storage::ExtentId, ExtentRedo> redo_;
   uint64_t bytes_in_memory_ = 0;
-  std::unique_ptr<io::File> file_;
-  uint64_t file_bytes_ = 0;
+  std::unique_ptr<io::ScratchFile> file_;
 };
 
 }  // namespace spillway::backup

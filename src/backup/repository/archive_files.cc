@@ -13,7 +13,7 @@ Status ArchiveListing::add_cluster(Repository& repository, const std::string& cl
     Status listed = more.add_node(repository, cluster_directory, node);
     if (!is_unreadable(listed)) RETURN_IF_ERROR(listed);
     // Anything else is a file of somebody's own, such as a list of checksums.
-    if (!listed.ok() && io::Address::parse(node).ok())
+    if (!listed.ok() && (io::Address::parse(node).ok() || node == shared_log_name))
       more.unreadable_directories.emplace(node, std::move(listed));
   }
   *this = std::move(more);
@@ -25,6 +25,8 @@ Status ArchiveListing::add_node(Repository& repository, const std::string& clust
   const std::string directory = path_in(cluster_directory, node);
   ASSIGN_OR_RETURN(const std::vector<std::string> names, repository.list(directory));
   for (const std::string& name : names) {
+    if (const std::optional<ArchiveFileName> head = ArchiveFileName::parse_name_of_head(name))
+      heads.push_back({&repository, node, *head, path_in(directory, name)});
     const std::optional<ArchiveFileName> tail = ArchiveFileName::parse_name_of_tail(name);
     const std::optional<ArchiveFileName> parsed = tail ? tail : ArchiveFileName::parse(name);
     if (!parsed) continue;

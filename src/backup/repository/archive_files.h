@@ -24,6 +24,7 @@ inline bool is_unreadable(const Status& status) {
 struct ArchiveListing {
   std::vector<ArchiveFile> files;  // In the order of their names.
   std::vector<ArchiveFile> tails;  // Likewise. See ArchiveFileName::to_name_of_tail().
+  std::vector<ArchiveFile> heads;  // In no order.
   std::map<std::string, Status> unreadable_directories;
 
   // These add what one machine has of a cluster, or of one of its nodes. The first adds nothing if it fails.

@@ -76,7 +76,7 @@ Status read_place(StoredRecord& record) {
 }
 
 size_t start_of_path(const std::string& location) {
-  if (!storage::Location::names_servers(location)) return 0;
+  if (!storage::Location::is_remote(location)) return 0;
   return std::min(location.find('/', location.find("//") + 2), location.size());
 }
 
@@ -93,7 +93,7 @@ std::optional<CopyId> CopyId::parse(std::string_view text) {
 
 uint32_t birth_of_directory(const std::string& location) {
   struct statx directory{};
-  if (storage::Location::names_servers(location) ||
+  if (storage::Location::is_remote(location) ||
       statx(AT_FDCWD, location.c_str(), 0, STATX_BTIME, &directory) != 0 ||
       (directory.stx_mask & STATX_BTIME) == 0)
     return unknown_birth;
@@ -172,8 +172,7 @@ Result<std::vector<StoredRecord>> read_backup_records(const Destination& archive
 }
 
 std::string absolute_location(const std::string& location, const std::string& directory) {
-  if (storage::Location::names_servers(location))
-    return location.substr(0, start_of_path(location)) + directory;
+  if (storage::Location::is_remote(location)) return location.substr(0, start_of_path(location)) + directory;
   std::error_code failure;
   const std::filesystem::path absolute = std::filesystem::absolute(directory, failure);
   if (failure) return directory;

@@ -226,10 +226,14 @@ Status identify_part(Repository& repository, const std::string& directory, PartI
 Result<std::vector<ListedPart>> list_parts(const Destination& where, const std::string& directory,
                                            CatalogEntry& entry) {
   std::vector<ListedPart> parts;
+  size_t unanswered = 0;
   for (size_t index = 0; index < where.repositories.size(); ++index) {
     Repository& repository = *where.repositories[index];
     Result<std::vector<std::string>> names = repository.list(directory);
     if (names.status().is(Code::not_found)) continue;
+    // Were it taken for empty, expiry would remove the base and the log of the backup that is there.
+    if (!names.ok() && !is_damaged(names.status()) && ++unanswered == where.repositories.size())
+      return names.status();
     ListedPart part{{}, index};
     if (names.ok()) part.names = *names;
     // Something else may have a file with the name of a mark or a label.
@@ -302,8 +306,8 @@ Result<BackupPart> open_part_through_link(Repository& repository, const std::str
 }  // namespace
 
 uint32_t CatalogEntry::birth_in(const std::string& location_of_directory) const {
-  return storage::Location::names_servers(location_of_directory) ? own_birth
-                                                                 : birth_of_directory(location_of_directory);
+  return storage::Location::is_remote(location_of_directory) ? own_birth
+                                                             : birth_of_directory(location_of_directory);
 }
 
 Result<std::optional<CatalogEntry>> find_backup(const Destination& where, const std::string& directory,

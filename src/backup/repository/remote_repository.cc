@@ -38,6 +38,7 @@ class RemoteRepository final : public Repository {
   Result<uint32_t> birth_of(const std::string& directory) override {
     return ask<uint32_t>(RepositoryMessage::birth_of, directory);
   }
+  Result<std::string> master_key_id() override { return ask<std::string>(RepositoryMessage::master_key_id); }
   Result<std::string> read(const std::string& path) override {
     return ask<std::string>(RepositoryMessage::read, path);
   }

@@ -1,5 +1,5 @@
-// A Repository is one machine's share of the backups and the archive: this machine's own disk, or a backup
-// server. The work that touches much data is done where the data is, and only its result travels.
+// A Repository is one machine's share of the backups and the archive: this machine's own disk, a bucket, or a
+// backup server. The work that touches much data is done where the data is, and only its result travels.
 // Tasks on any worker may call it.
 //   BR1. A failure that may pass by itself is unavailable or timed_out. Any other needs a person.
 //   BR2. Every call may be repeated, except that an append then fails.
@@ -85,6 +85,8 @@ class Repository {
   virtual Result<std::string> resolve_links(const std::string& path) = 0;
   // See birth_of_directory().
   virtual Result<uint32_t> birth_of(const std::string& directory) = 0;
+  // Of whoever reads the files, and so decrypts them. Empty if that has none.
+  virtual Result<std::string> master_key_id() = 0;
   virtual Result<std::string> read(const std::string& path) = 0;
   virtual Result<std::vector<std::string>> read_pages(const std::string& directory,
                                                       const PieceChain& chain) = 0;
@@ -119,10 +121,6 @@ class Repository {
   // A record of a backup or a tombstone, durably, unless it is there.
   virtual Status add_record(const std::string& path, const std::string& content) = 0;
 };
-
-inline bool may_pass(const Status& status) {
-  return status.is(Code::unavailable) || status.is(Code::timed_out);
-}
 
 // A path on each of some machines.
 struct Destination {

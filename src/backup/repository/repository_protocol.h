@@ -27,6 +27,7 @@ enum class RepositoryMessage : io::MessageType {
   add_record,
   resolve_links,
   birth_of,
+  master_key_id,
 
   result = 64,
   refusal,  // A Code and a text.

@@ -1,4 +1,4 @@
-// ArchiveCache keeps the files of the archive that a server has lately sorted by shard. All stores of a
+// ArchiveCache keeps the files from before the archive was packed that a server has lately sorted by shard. All stores of a
 // restore ask for the same files, each for its own shards. Without it, a server would read and parse the
 // whole archive once for each of them, and a restore would be the slower the more stores it had. Any task may
 // call it.

@@ -10,7 +10,7 @@
 //   List a directory, or the whole files of a part; say whether a name is a   storage, backup, administrator
 //   link; read a file, the pages of an extent, some shards of a segment, or
 //   some shards of a file of the archive; resolve the links in a path;
-//   give the birth of a directory
+//   give the birth of a directory, or the id of the master key
 //   Append to a file of the archive; sync one                                 storage
 //   Advance, seal or commit a part; check a shard; mark or remove a part;     backup, administrator
 //   remove a file of the archive; add or remove a record or a tombstone
@@ -44,6 +44,7 @@ std::optional<io::Right> right_for(RepositoryMessage kind) {
     case RepositoryMessage::is_link:
     case RepositoryMessage::resolve_links:
     case RepositoryMessage::birth_of:
+    case RepositoryMessage::master_key_id:
       return io::Right::read_backups;
     case RepositoryMessage::append_to_archive:
     case RepositoryMessage::sync_archive:
@@ -203,6 +204,10 @@ Result<std::string> BackupServer::answer(RepositoryMessage kind, Bytes request) 
       return resolve_links_within(repository_, directory_, request);
     case RepositoryMessage::birth_of:
       return call(&Repository::birth_of, request);
+    case RepositoryMessage::master_key_id: {
+      ASSIGN_OR_RETURN(const std::string id, repository_.master_key_id());
+      return encode_fields(id);
+    }
     case RepositoryMessage::read:
       return call(&Repository::read, request);
     case RepositoryMessage::read_pages:

@@ -20,6 +20,8 @@ class BackupServer {
   static Result<std::unique_ptr<BackupServer>> start(io::Environment& environment, const io::Address& listen,
                                                      const std::string& directory);
 
+  io::ChannelServer& server() const { return *server_; }
+
  private:
   BackupServer(io::Environment& environment, std::string directory);
 

@@ -23,10 +23,10 @@ TEST(BackupServer, NoRequestLeavesItsDirectoryOrRemovesWhatHasNotExpired) {
   });
 }
 
-TEST(BackupServer, ReadsAFileOfTheArchiveOnceForAllStoresOfARestore) {
+TEST(BackupServer, ReadsAFileOfWholeGroupsOnceForAllStoresOfARestore) {
   BackupStory::tell([](BackupStory& story) {
     const auto server = make_remote_repository(story.simulation().environment(), {"server-0", 7300}, {});
-    const std::string path = "/" + ArchiveFileName().to_string();
+    const std::string path = "/" + ArchiveFileName{.version = 3}.to_string();
     PageModel model(1);
     std::string file;
     const auto append_change_of = [&](ExtentId extent) {

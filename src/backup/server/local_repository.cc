@@ -4,12 +4,13 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cerrno>
 #include <cstdlib>
-#include <cstring>
 #include <mutex>
 
+#include "backup/blobs/bucket_store.h"
+#include "backup/blobs/directory_store.h"
 #include "backup/common/parallel.h"
+#include "backup/format/archive_sections.h"
 #include "backup/rebuild/rebuild.h"
 #include "backup/repository/archive_files.h"
 #include "backup/repository/backup_records.h"
@@ -33,7 +34,9 @@ constexpr int32_t steps_to_open_image = 50;
 
 Status check_is_archive_file(const std::string& path) {
   const std::string name = storage::last_name_of_path(path);
-  if (ArchiveFileName::parse(name) || ArchiveFileName::parse_name_of_tail(name)) return {};
+  if (ArchiveFileName::parse(name) || ArchiveFileName::parse_name_of_tail(name) ||
+      ArchiveFileName::parse_name_of_head(name))
+    return {};
   return error(Code::invalid_argument, "{} is not the name of a file in an archive", path);
 }
 
@@ -46,16 +49,16 @@ bool is_record_or_tombstone(const std::string& path) {
 }
 
 // Expiry is needed most when the disk is full. If not even an empty file fits, another serves as the mark.
-Status make_expiry_mark(io::Disk& disk, const std::string& path, const std::string& spare) {
-  Status made = disk.open(path, {.create = true}).status();
-  return made.is(Code::disk_full) && disk.rename(spare, path).ok() ? Status() : made;
+Status make_expiry_mark(BlobStore& blobs, const std::string& path, const std::string& spare) {
+  Status made = blobs.touch(path);
+  return made.is(Code::disk_full) && blobs.rename(spare, path).ok() ? Status() : made;
 }
 
-Status remove_expiry_mark(io::Disk& disk, const std::string& path, const std::string& spare) {
-  const Result<std::string> content = disk.read_file(path);
+Status remove_expiry_mark(BlobStore& blobs, const std::string& path, const std::string& spare) {
+  const Result<std::string> content = blobs.read(path);
   const bool was_spare =
-      content.ok() && decode_point_file(*content).ok() && disk.read_file(spare).status().is(Code::not_found);
-  return was_spare ? disk.rename(path, spare) : disk.remove(path);
+      content.ok() && decode_point_file(*content).ok() && blobs.read(spare).status().is(Code::not_found);
+  return was_spare ? blobs.rename(path, spare) : blobs.erase(path);
 }
 
 // Not /tmp, which may be memory.
@@ -88,43 +91,36 @@ Result<ShardCheck> build_shard(io::Environment& environment, const BackupPart& p
 }  // namespace
 
 LocalRepository::LocalRepository(io::Environment& environment, ArchiveCache* archive_cache)
-    : environment_(environment),
-      disk_(environment.disk()),
-      archive_cache_(archive_cache),
-      tasks_(environment) {}
+    : LocalRepository(environment, std::make_unique<DirectoryStore>(environment.disk())) {
+  archive_cache_ = archive_cache;
+}
+
+LocalRepository::LocalRepository(io::Environment& environment, std::unique_ptr<BlobStore> blobs)
+    : environment_(environment), blobs_(std::move(blobs)), tasks_(environment) {}
 
 LocalRepository::~LocalRepository() {
   tasks_.cancel_and_join();
   if (!jobs_.empty()) io::run_task(environment_, 0, [this] { jobs_.clear(); });
 }
 
-Result<std::vector<std::string>> LocalRepository::list(const std::string& directory) {
-  Result<std::vector<std::string>> names = disk_.list(directory);
-  // It has the same code as a disk that fails. To open the path instead would hang on a named pipe.
-  if (names.status().message().ends_with(std::strerror(ENOTDIR)))
-    return error(Code::not_found, "{}", names.status().message());
-  return names;
-}
-
 Result<std::string> LocalRepository::resolve_links(const std::string& path) {
-  return absolute_location(path, path);
+  return blobs_->is_bucket() ? path : absolute_location(path, path);
 }
 
 Result<uint32_t> LocalRepository::birth_of(const std::string& directory) {
-  return birth_of_directory(directory);
+  return birth_of_directory(describe(directory));
 }
 
 // A part may have 100,000 files, so none is read as long as their sizes add up to that in the label.
 Result<std::vector<std::string>> LocalRepository::list_whole_files(const std::string& directory) {
-  ASSIGN_OR_RETURN(std::vector<std::string> names, disk_.list(directory));
+  ASSIGN_OR_RETURN(std::vector<std::string> names, blobs_->list(directory));
   std::erase_if(names,
                 [](const std::string& name) { return !PieceName::parse(name) && !SegmentName::parse(name); });
-  const auto keep_only = [&](absl::FunctionRef<Status(io::File&)> check) -> Status {
+  const auto keep_only = [&](absl::FunctionRef<Status(BlobReader&)> check) -> Status {
     std::vector<Status> checks(names.size());
     RETURN_IF_ERROR(
         for_each_in_parallel(environment_, names.size(), files_measured_at_once, [&](size_t index) {
-          const Result<std::unique_ptr<io::File>> file =
-              disk_.open(path_in(directory, names[index]), {.read_only = true});
+          const Result<std::unique_ptr<BlobReader>> file = blobs_->open(path_in(directory, names[index]));
           checks[index] = file.ok() ? check(**file) : file.status();
           return is_unreadable(checks[index]) ? Status() : checks[index];
         }));
@@ -136,10 +132,9 @@ Result<std::vector<std::string>> LocalRepository::list_whole_files(const std::st
     return {};
   };
   std::atomic<uint64_t> bytes = 0;
-  RETURN_IF_ERROR(keep_only([&](io::File& file) -> Status {
-    ASSIGN_OR_RETURN(const uint64_t size, file.size());
-    bytes += size;
-    return {};
+  RETURN_IF_ERROR(keep_only([&](BlobReader& file) {
+    bytes += file.size();
+    return Status();
   }));
   const Result<BackupLabel> label = read_label(*this, directory);
   if (!label.ok() || label->size_bytes != bytes) RETURN_IF_ERROR(keep_only(check_end_of_backup_file));
@@ -149,25 +144,26 @@ Result<std::vector<std::string>> LocalRepository::list_whole_files(const std::st
 Result<ExcerptsByShard> LocalRepository::read_redo(const std::string& directory, BackupId backup,
                                                    const SegmentName& segment,
                                                    const storage::ShardSet& wanted) {
-  return read_segment(disk_, directory, backup, segment, wanted);
+  return read_segment(*blobs_, directory, backup, segment, wanted, io::master_keys_of(environment_));
 }
 
 Result<ArchiveExcerpt> LocalRepository::read_archive(const std::string& path, const ArchiveQuery& query) {
+  const ArchiveFileName name =
+      ArchiveFileName::parse(storage::last_name_of_path(path)).value_or(ArchiveFileName());
   // Whoever wants no records is checking the file, and must see it as it is now.
-  if (archive_cache_ != nullptr && !query.wanted.empty()) return archive_cache_->read(path, query);
-  ASSIGN_OR_RETURN(const std::string file, disk_.read_file(path));
-  return ArchiveExcerpt::of(file, query);
+  if (archive_cache_ != nullptr && !name.is_packed() && !query.wanted.empty())
+    return archive_cache_->read(path, query);
+  Result<ArchiveExcerpt> excerpt =
+      read_archive_file(*blobs_, path, name, query, io::master_keys_of(environment_));
+  return excerpt.status().is(Code::not_permitted) && !blobs_->is_bucket()
+             ? excerpt.status().with_context(describe(path))
+             : std::move(excerpt);
 }
 
 Status LocalRepository::append_to_archive(const std::string& path, uint64_t offset,
                                           const std::string& chunks) {
   if (offset != 0 || !is_backup_record(path)) RETURN_IF_ERROR(check_is_archive_file(path));
-  return disk_.append(path, offset, chunks);
-}
-
-Status LocalRepository::sync_archive(const std::string& path) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk_.open(path, {}));
-  return file->sync();
+  return blobs_->append(path, offset, chunks);
 }
 
 template <typename Function>
@@ -192,10 +188,11 @@ Result<PartState> LocalRepository::advance_part(const std::string& directory, co
     if (!job.writer || job.backup != order.plan.id) {
       job.writer.reset();
       const Result<BackupLabel> label = read_label(*this, directory);
+      if (may_pass(label.status())) return label.status();
       if (label.ok() && label->taken_at != order.void_label) return PartState{.label = label->taken_at};
       PartOrder own = order;
-      own.plan = adapt_plan(directory, order.plan);
-      ASSIGN_OR_RETURN(job.writer, PartWriter::open(environment_, *this, directory, own));
+      ASSIGN_OR_RETURN(own.plan, adapt_plan(directory, order.plan));
+      ASSIGN_OR_RETURN(job.writer, PartWriter::open(environment_, *this, *blobs_, directory, own));
       job.backup = order.plan.id;
       if (!std::exchange(job.is_watched, true)) tasks_.spawn([this, &job] { stop_when_abandoned(job); });
     }
@@ -206,14 +203,16 @@ Result<PartState> LocalRepository::advance_part(const std::string& directory, co
 }
 
 // LR2. The choice is made once, and is then in the plan on disk.
-BackupPlan LocalRepository::adapt_plan(const std::string& directory, const BackupPlan& ordered) {
+Result<BackupPlan> LocalRepository::adapt_plan(const std::string& directory, const BackupPlan& ordered) {
   if (!ordered.is_valid()) return ordered;
-  if (const Result<BackupPlan> found = read_plan(*this, directory); found.ok())
-    return found->without_base() == ordered.without_base() ? *found : ordered;
+  const Result<BackupPlan> found = read_plan(*this, directory);
+  if (may_pass(found.status())) return found;
+  if (found.ok()) return found->without_base() == ordered.without_base() ? *found : ordered;
   if (!ordered.is_incremental()) return ordered;
   const Result<BackupPart> base =
       BackupPart::open(*this, path_in(storage::parent_of_path(directory), ordered.base_name));
   const Status usable = base.ok() ? base->check_has_all_pieces() : base.status();
+  if (may_pass(usable)) return usable;
   if (usable.ok() && base->label().plan.id == ordered.base && base->label().plan.shards() == ordered.shards())
     return ordered;
   spdlog::warn("{} gets all its pages, since its base {}", directory,
@@ -246,14 +245,14 @@ Status LocalRepository::seal_part(const std::string& directory, const PartEnd& e
 
 Status LocalRepository::commit_part(const std::string& directory) {
   return with_job(directory, [&](Job&) -> Status {
-    const Result<std::vector<std::string>> files = disk_.list(directory);
+    const Result<std::vector<std::string>> files = blobs_->list(directory);
     if (is_unreadable(files.status())) return {};  // The part is lost.
     RETURN_IF_ERROR(files.status());
     if (std::ranges::count(*files, label_file_name) == 0 ||
         std::ranges::count(*files, unfinished_mark_name) == 0)
       return {};
-    RETURN_IF_ERROR(disk_.remove(path_in(directory, unfinished_mark_name)));
-    return disk_.sync_directory(directory);
+    RETURN_IF_ERROR(blobs_->remove(path_in(directory, unfinished_mark_name)));
+    return blobs_->sync_directory(directory);
   });
 }
 
@@ -262,7 +261,7 @@ Result<ShardCheck> LocalRepository::check_shard(const std::string& directory, st
   if (shard >= storage::shard_count || !part.label().plan.shards().contains(shard)) {
     return error(Code::invalid_argument, "shard {} does not belong in {}", shard, directory);
   }
-  if (disk_.open_temporary(directory).ok()) {
+  if (!blobs_->is_bucket() && environment_.disk().open_temporary(directory).ok()) {
     // Expiry checks what it keeps before it removes anything, and is needed most when this disk is full.
     Result<ShardCheck> check = build_shard(environment_, part, shard, directory);
     if (!check.status().is(Code::disk_full)) return check;
@@ -271,48 +270,51 @@ Result<ShardCheck> LocalRepository::check_shard(const std::string& directory, st
 }
 
 Status LocalRepository::set_expiry_mark(const std::string& directory, bool is_marked) {
-  if (disk_.is_link(directory)) return error(Code::not_permitted, "{} is only a link", directory);
+  if (blobs_->is_link(directory)) return error(Code::not_permitted, "{} is only a link", directory);
   const std::string path = path_in(directory, expiry_mark_name);
   const std::string spare = path_in(directory, point_file_name);
   const Status status =
-      is_marked ? make_expiry_mark(disk_, path, spare) : remove_expiry_mark(disk_, path, spare);
+      is_marked ? make_expiry_mark(*blobs_, path, spare) : remove_expiry_mark(*blobs_, path, spare);
   if (status.is(Code::not_found)) return {};
   RETURN_IF_ERROR(status);
-  return disk_.sync_directory(directory);
+  return blobs_->sync_directory(directory);
 }
 
 Status LocalRepository::remove_part(const std::string& directory) {
-  const Result<std::vector<std::string>> files = disk_.list(directory);
+  const Result<std::vector<std::string>> files = blobs_->list(directory);
   if (files.status().is(Code::not_found)) return {};
   RETURN_IF_ERROR(files.status());
   const auto has = [&](std::string_view name) { return std::ranges::count(*files, name) != 0; };
   if (!has(expiry_mark_name)) return error(Code::not_permitted, "{} has not expired", directory);
 
   // The label goes first and the mark last, so a crash leaves something that is plainly half removed.
-  if (has(label_file_name)) RETURN_IF_ERROR(disk_.remove(path_in(directory, label_file_name)));
-  RETURN_IF_ERROR(disk_.sync_directory(directory));
-  for (const std::string& file : *files) {
-    if (is_file_of_backup(file) && file != label_file_name && file != expiry_mark_name) {
-      RETURN_IF_ERROR(disk_.remove(path_in(directory, file)));
-    }
-  }
-  RETURN_IF_ERROR(disk_.sync_directory(directory));
-  RETURN_IF_ERROR(disk_.remove(path_in(directory, expiry_mark_name)));
-  disk_.remove_directory(directory).ignore();  // It stays if somebody has put files of their own there.
+  if (has(label_file_name)) RETURN_IF_ERROR(blobs_->erase(path_in(directory, label_file_name)));
+  RETURN_IF_ERROR(blobs_->sync_directory(directory));
+  // A request to a bucket takes long, and a backup may have 50,000 files.
+  const size_t at_once = blobs_->is_bucket() ? files_measured_at_once : 1;
+  RETURN_IF_ERROR(for_each_in_parallel(environment_, files->size(), at_once, [&](size_t index) {
+    const std::string& file = (*files)[index];
+    const bool is_due = is_file_of_backup(file) && file != label_file_name && file != expiry_mark_name;
+    return is_due ? blobs_->erase(path_in(directory, file)) : Status();
+  }));
+  RETURN_IF_ERROR(blobs_->sync_directory(directory));
+  RETURN_IF_ERROR(blobs_->erase_removed(directory));
+  RETURN_IF_ERROR(blobs_->erase(path_in(directory, expiry_mark_name)));
+  blobs_->remove_directory(directory).ignore();  // It stays if somebody has put files of their own there.
   return {};
 }
 
 Status LocalRepository::remove_from_archive(const std::string& path) {
   if (!is_record_or_tombstone(path)) RETURN_IF_ERROR(check_is_archive_file(path));
-  return remove_if_present(disk_, path);
+  return blobs_->erase(path);
 }
 
 Status LocalRepository::add_record(const std::string& path, const std::string& content) {
   if (is_backup_record(path)) return add_keepers_record(path, content);
   if (!is_record_or_tombstone(path))
     return error(Code::invalid_argument, "{} is not the name of a record", path);
-  RETURN_IF_ERROR(disk_.open(path, {.create = true}).status());
-  return disk_.sync_directory(storage::parent_of_path(path));
+  RETURN_IF_ERROR(blobs_->touch(path));
+  return blobs_->sync_directory(storage::parent_of_path(path));
 }
 
 Result<Destination> open_destination(io::Environment& environment, const std::string& location,
@@ -322,8 +324,13 @@ Result<Destination> open_destination(io::Environment& environment, const std::st
   for (const io::Address& server : parsed.servers) {
     destination.repositories.push_back(make_remote_repository(environment, server, patience));
   }
-  if (parsed.servers.empty())
+  if (!parsed.bucket.empty()) {
+    ASSIGN_OR_RETURN(std::unique_ptr<BlobStore> bucket,
+                     BucketStore::open(environment, parsed.bucket, patience));
+    destination.repositories.push_back(std::make_unique<LocalRepository>(environment, std::move(bucket)));
+  } else if (parsed.servers.empty()) {
     destination.repositories.push_back(std::make_unique<LocalRepository>(environment));
+  }
   return destination;
 }
 

@@ -1,8 +1,10 @@
 #include "backup/testing/backup_story.h"
 
+#include "backup/blobs/directory_store.h"
 #include "backup/node_hooks.h"
 #include "backup/server/backup_server.h"
 #include "page/apply.h"
+#include "storage/common/location.h"
 
 namespace spillway::backup {
 
@@ -27,20 +29,33 @@ void BackupStory::tell(absl::FunctionRef<void(BackupStory&)> story, const storag
                        uint64_t seed) {
   io::Simulation simulation(seed);
   simulation.run([&] {
-    BackupStory setting(simulation, options);
+    BackupStory setting(simulation, options, seed);
     story(setting);
   });
 }
 
-BackupStory::BackupStory(io::Simulation& simulation, const storage::NodeOptions& options)
+BackupStory::BackupStory(io::Simulation& simulation, const storage::NodeOptions& options, uint64_t seed)
     : simulation_(simulation),
-      fleet_(simulation, with_hooks(options)),
+      objects_(seed),
+      fleet_(simulation, with_hooks(options), connect_first_if_needed(options)),
       tool_(simulation.add_machine("tool", 3)) {
   for (size_t index = 0; index < server_count; ++index) {
     servers_.push_back(&simulation.add_machine(fmt::format("server-{}", index), 2));
     start_server(index);
   }
+  objects_.connect(tool_);
+  for (size_t node = 0; node < storage::SimulatedFleet::keeper_count; ++node)
+    objects_.connect(fleet_.machine(node));
   storage::pass(10ms);
+}
+
+storage::SimulatedFleet::Prepare BackupStory::connect_first_if_needed(const storage::NodeOptions& options) {
+  if (!storage::Location::names_bucket(options.archive)) return nullptr;
+  return
+      [this](io::Machine& machine, const storage::NodeOptions& own, const std::vector<io::Address>& keepers) {
+        objects_.connect(machine);
+        return storage::Node::create(machine, own, keepers);
+      };
 }
 
 BackupStory::~BackupStory() {

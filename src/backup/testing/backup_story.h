@@ -4,6 +4,7 @@
 
 #include "backup/backup.h"
 #include "backup/restore.h"
+#include "backup/testing/simulated_objects.h"
 #include "storage/testing/store_story.h"
 
 namespace spillway::backup {
@@ -52,6 +53,8 @@ class BackupStory {
   static uint64_t bytes_on(io::Machine& machine, std::string_view text);
 
   io::Simulation& simulation() { return simulation_; }
+  // The tool and the first keepers can call it.
+  SimulatedObjects& objects() { return objects_; }
   storage::SimulatedFleet& fleet() { return fleet_; }
   io::Machine& tool() { return tool_; }
   io::Machine& server(size_t index) { return *servers_[index]; }
@@ -60,11 +63,13 @@ class BackupStory {
   void wipe_server(size_t index);
 
  private:
-  BackupStory(io::Simulation& simulation, const storage::NodeOptions& options);
+  BackupStory(io::Simulation& simulation, const storage::NodeOptions& options, uint64_t seed);
+  storage::SimulatedFleet::Prepare connect_first_if_needed(const storage::NodeOptions& options);
   void append(absl::FunctionRef<std::string(storage::PageModel&)> make_group);
   void wait_until_durable();
 
   io::Simulation& simulation_;
+  SimulatedObjects objects_;
   storage::SimulatedFleet fleet_;
   io::Machine& tool_;
   std::vector<io::Machine*> servers_;

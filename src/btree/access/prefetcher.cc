@@ -33,6 +33,30 @@ void Prefetcher::await_keys(std::span<KeyFetch> keys, io::Deadline deadline, poo
   arrivals.wait(deadline).ignore();  // H2.
 }
 
+void Prefetcher::await_keys(std::span<KeyFetch> keys, io::Deadline deadline,
+                            absl::FunctionRef<pool::UncachedRows&(size_t)> make_room) {
+  const Lsn as_of = pool_.sighting_time();
+  pool::Arrivals arrivals;
+  join_batch({.keys = keys, .arrivals = &arrivals});
+  absl::InlinedVector<pool::PageFetch, 4> contended;
+  for (auto wanted = keys.begin(); wanted != keys.end(); ++wanted) {
+    // Keys that share a leaf with an earlier one are often that very key, or many. await_rest() sees to them.
+    if (!wanted->is_contended || wanted->leaf == no_hint ||
+        std::ranges::find(keys.begin(), wanted, wanted->leaf, &KeyFetch::leaf) != wanted) {
+      continue;
+    }
+    contended.push_back({.id = wanted->leaf,
+                         .need = pool::Need::key(wanted->key),
+                         .sighting = {wanted->root, as_of},
+                         .is_contended = true});
+  }
+  pool::Arrivals past_cache(contended.empty() ? nullptr : &make_room(contended.size()));
+  for (pool::PageFetch& fetch : contended) fetch.arrivals = &past_cache;
+  pool_.prefetch({contended.data(), contended.size()});
+  arrivals.wait(deadline).ignore();  // H2.
+  past_cache.wait(deadline).ignore();
+}
+
 void Prefetcher::await_rest(std::span<const KeyFetch> keys, io::Deadline deadline, pool::UncachedRows* rows) {
   constexpr int most_rounds = 2;
   std::vector<pool::PageFetch> fetches;
@@ -117,7 +141,10 @@ void Prefetcher::fetch_in_step(Wishes& wishes) {
     wishes[i].request->inner_nodes_read += inner_nodes_read;
   }
   pool_.prefetch(fetches);
-  for (size_t i = 0; i < wishes.size(); ++i) wishes[i].wanted->is_missing = fetches[i].is_missing;
+  for (size_t i = 0; i < wishes.size(); ++i) {
+    wishes[i].wanted->is_missing = fetches[i].is_missing;
+    wishes[i].wanted->is_contended = fetches[i].is_contended;
+  }
   wishes.clear();
 }
 
@@ -135,12 +162,47 @@ bool Prefetcher::glimpse_value(PageId leaf, Bytes key, std::string& value, io::D
   return found.has_value();
 }
 
+void Prefetcher::glimpse_entries(RootId root, page::KeySpan keys, Order order, io::Deadline deadline,
+                                 absl::FunctionRef<bool(Bytes key, Bytes value)> take) {
+  constexpr int most_leaves = 2;
+  const bool ascends = order == Order::ascending;
+  std::string border;
+  for (int leaves = 0; leaves < most_leaves && !keys.is_empty(); ++leaves) {
+    pool::Need need = ascends ? pool::Need::span(keys) : pool::Need::span_from_end(keys);
+    need.once = true;  // This is no sign that it is hot.
+    const Result<pool::SharedPage> latched = navigator_.find(
+        {.root = root, .key = ascends ? keys.lower : keys.upper, .just_before_key = !ascends, .need = need},
+        deadline);
+    if (!latched.ok()) return;
+    const pool::SharedPage& leaf = *latched;
+    const size_t first = leaf->search(keys.lower).index;
+    const size_t end = keys.upper.empty() ? leaf->size() : leaf->search(keys.upper).index;
+    for (size_t count = 0; first + count < end; ++count) {
+      const size_t index = ascends ? first + count : end - 1 - count;
+      if (!take(leaf->key(index), leaf->value(index))) return;
+    }
+    border = ascends ? leaf->fences().upper : leaf->fences().lower;
+    if (border.empty()) return;
+    (ascends ? keys.lower : keys.upper) = border;
+  }
+}
+
 Prefetcher::Outcome Prefetcher::fetch_start(RootId root, page::KeySpan keys, Order order) {
   if (keys.is_empty()) return {};
-  if (order == Order::ascending) {
-    return fetch(navigator_.peek(root, keys.lower, order), pool::Need::span(keys));
-  }
-  return fetch(navigator_.peek(root, keys.upper, order), pool::Need::span_from_end(keys));
+  if (order == Order::descending)
+    return fetch(navigator_.peek(root, keys.upper, order), pool::Need::span_from_end(keys));
+  std::string border;
+  const Glimpse first = navigator_.peek(root, keys.lower, order, &border);
+  const Outcome outcome = fetch(first, pool::Need::span(keys));
+  if (!outcome.is_missing || !first.is_leaf)
+    return outcome;  // A warm range should not pay for another descent.
+  if (border.empty() || keys.upper.empty() || !keys.is_below_upper(border)) return outcome;
+  // A few rows that straddle two leaves would wait for one after the other.
+  std::string next_border;
+  const Glimpse second = navigator_.peek(root, border, order, &next_border);
+  if (next_border.empty() || !keys.is_below_upper(next_border))
+    fetch(second, pool::Need::span({border, keys.upper}));
+  return outcome;
 }
 
 void Prefetcher::fetch_all(RootId root, page::KeySpan keys, bool once) {

@@ -1,6 +1,6 @@
 // Prefetcher starts to fetch the leaves that will be wanted soon, so that their misses overlap. It
 // finds them through their parents, and asks for as little of each as will do. Any task may call it.
-//   H1. Only fetch_keys(), await_keys(), await_rest() and glimpse_value() suspend. If an inner node on the
+//   H1. Only fetch_keys(), await_keys(), await_rest() and the glimpses suspend. If an inner node on the
 //       way is not resident, it fetches that instead.
 //   H2. It may be wrong about a leaf, since it holds no latch for long. That costs only time.
 #pragma once
@@ -24,8 +24,9 @@ inline pool::Need need_of(std::span<const Mutation> run) {
 struct KeyFetch {
   RootId root{};
   Bytes key;
-  PageId leaf = no_hint;    // Set if the way to it could be seen.
-  bool is_missing = false;  // Set if reading would have to wait.
+  PageId leaf = no_hint;      // Set if the way to it could be seen.
+  bool is_missing = false;    // Set if reading would have to wait.
+  bool is_contended = false;  // See pool::PageFetch.
 };
 
 class Prefetcher {
@@ -45,11 +46,19 @@ class Prefetcher {
   // The same, and then it sleeps once, until their pages have come or are late. With `rows`, keys may come
   // past the cache.
   void await_keys(std::span<KeyFetch> keys, io::Deadline deadline, pool::UncachedRows* rows = nullptr);
+  // The same without `rows`, but a key whose leaf somebody else is fetching comes past the cache. That other slice
+  // would lack it, so it would take a second round trip. The function is called only then, with a number of rows.
+  void await_keys(std::span<KeyFetch> keys, io::Deadline deadline,
+                  absl::FunctionRef<pool::UncachedRows&(size_t)> make_room);
   // A slice brings only the first key that anybody wanted of its leaf. After await_keys(), this asks for the
   // others together. Each would otherwise wait alone.
   void await_rest(std::span<const KeyFetch> keys, io::Deadline deadline, pool::UncachedRows* rows);
   // The latest value of the key, if that leaf comes in time and has it.
   bool glimpse_value(PageId leaf, Bytes key, std::string& value, io::Deadline deadline);
+  // The latest entries of the first two leaves of a range, until `take` returns false. That must not suspend.
+  void glimpse_entries(RootId root, page::KeySpan keys, Order order, io::Deadline deadline,
+                       absl::FunctionRef<bool(Bytes key, Bytes value)> take);
+  // The first leaf of a scan, and the second too if the first is missing and the scan ascends and ends there.
   Outcome fetch_start(RootId root, page::KeySpan keys, Order order);
 
   // A window of leaves at most. With `once` they come whole, as for a scan.

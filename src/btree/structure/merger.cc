@@ -2,15 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <mutex>
-
 #include "btree/access/node.h"
 
 namespace spillway::btree {
 namespace {
 
 constexpr size_t max_suggested_bytes = 8 * MiB;
-constexpr io::Duration time_for_one_suggestion = std::chrono::seconds(10);
 
 // A merged node keeps some room, or the next insert would split it again.
 bool should_merge(const page::Page& left, const page::Page& right) {
@@ -27,67 +24,31 @@ Status free_node(PageId id, Allocator& allocator, PageGroup& group) {
 
 }  // namespace
 
-Merger::Merger(io::Environment& environment, Workshop& workshop) : workshop_(workshop), tasks_(environment) {
-  tasks_.spawn([this] { run(); });
-}
+Merger::Merger(io::Environment& environment, Workshop& workshop)
+    : workshop_(workshop),
+      suggestions_(environment, {.worker = io::worker_index(),
+                                 .most_bytes = max_suggested_bytes,
+                                 .follow = std::bind_front(&Merger::follow, this),
+                                 .rest = [this] { keep_pace(); }}) {}
 
 bool Merger::is_sparse(const page::Page& node) {
   const size_t fence_bytes = node.fences().lower.size() + node.fences().upper.size();
   return used_bytes(node) < fence_bytes + page::Page::capacity_bytes / 4;
 }
 
-void Merger::suggest(RootId root, Bytes key) {
-  const std::lock_guard guard(latch_);
-  if (suggested_bytes_ > max_suggested_bytes) return;
-  suggested_bytes_ += sizeof(Suggestion) + key.size();
-  suggestions_.push_back({root, std::string(key)});
-  has_suggestions_.set();
+void Merger::follow(const Suggestion& suggestion, io::Deadline deadline) {
+  const Lsn end_before = workshop_.tail.end();
+  const Status status = merge_upward(suggestion, deadline);
+  if (status.is(Code::corrupt)) spdlog::error("cannot merge in tree {}: {}", suggestion.root, status);
+  // Others write meanwhile, but a merge moves a page at most.
+  unpaced_bytes_ = std::min<size_t>(workshop_.tail.end() - end_before, page::page_bytes);
 }
 
-Status Merger::forget(RootId root, io::Deadline deadline) {
-  RETURN_IF_ERROR(working_.lock_until(deadline));
-  const std::lock_guard idle(working_, std::adopt_lock);
-  const std::lock_guard guard(latch_);
-  std::erase_if(suggestions_, [&](const Suggestion& suggestion) {
-    if (suggestion.root == root) suggested_bytes_ -= sizeof suggestion + suggestion.key.size();
-    return suggestion.root == root;
-  });
-  return {};
-}
-
-std::optional<Merger::Suggestion> Merger::next_suggestion() {
-  const std::lock_guard guard(latch_);
-  if (suggestions_.empty()) {
-    has_suggestions_.reset();
-    return std::nullopt;
-  }
-  Suggestion suggestion = std::move(suggestions_.front());
-  suggestions_.pop_front();
-  suggested_bytes_ -= sizeof suggestion + suggestion.key.size();
-  return suggestion;
-}
-
-void Merger::run() {
-  // Unbounded: it waits for work.
-  while (has_suggestions_.wait(io::no_deadline).ok() && !io::is_cancelled()) {
-    io::yield();
-    const Lsn end_before = workshop_.tail.end();
-    take_next_suggestion();
-    // After a mass erasure the merges are bulk work. Others write meanwhile, but a merge moves a page at
-    // most.
-    const Lsn end = workshop_.tail.end();
-    // Unbounded: the pace has a longest wait of its own.
-    workshop_.tail.bulk_pace().after_bulk_group(std::min<size_t>(end - end_before, page::page_bytes), end,
-                                                io::no_deadline);
-  }
-}
-
-void Merger::take_next_suggestion() {
-  const std::lock_guard guard(working_);
-  if (const std::optional<Suggestion> suggestion = next_suggestion()) {
-    const Status status = merge_upward(*suggestion, io::after(time_for_one_suggestion));
-    if (status.is(Code::corrupt)) spdlog::error("cannot merge in tree {}: {}", suggestion->root, status);
-  }
+// After a mass erasure the merges are bulk work.
+void Merger::keep_pace() {
+  // Unbounded: the pace has a longest wait of its own.
+  workshop_.tail.bulk_pace().after_bulk_group(std::exchange(unpaced_bytes_, 0), workshop_.tail.end(),
+                                              io::no_deadline);
 }
 
 Status Merger::merge_upward(const Suggestion& suggestion, io::Deadline deadline) {
@@ -142,6 +103,7 @@ Result<bool> Merger::merge(const Destination& node, const Siblings& siblings, io
   redo.begin_format(left.id(), merged, {.below = left.lsn(), .above = right.lsn(), .boundary = boundary});
   copy_entries(left, 0, redo);
   copy_entries(right, 0, redo);
+  redo.compress_format();
   redo.begin_change(parent.id(), parent.lsn(), no_root);
   redo.erase(boundary, bytes_of(siblings.right));
   RETURN_IF_ERROR(free_node(siblings.right, workshop_.allocator, group));

@@ -2,9 +2,7 @@
 // it. It is only housekeeping: a suggestion may be dropped, and a crash forgets them all.
 #pragma once
 
-#include <deque>
-#include <string>
-
+#include "btree/structure/suggestions.h"
 #include "btree/structure/workshop.h"
 
 namespace spillway::btree {
@@ -21,40 +19,31 @@ class Merger {
   }
 
   // The leaf of `key` has become sparse. Never suspends.
-  void suggest(RootId root, Bytes key);
+  void suggest(RootId root, Bytes key) { suggestions_.add({root, std::string(key)}); }
 
   // When this returns, it has left the tree and will not come back.
-  Status forget(RootId root, io::Deadline deadline);
+  Status forget(RootId root, io::Deadline deadline) { return suggestions_.forget(root, deadline); }
 
   uint64_t merges() const { return merges_.value(); }
 
  private:
-  struct Suggestion {
-    RootId root;
-    std::string key;
-  };
   struct Siblings {
     PageId parent;
     PageId left;
     PageId right;
   };
 
-  void run();
-  void take_next_suggestion();
-  std::optional<Suggestion> next_suggestion();
+  void follow(const Suggestion& suggestion, io::Deadline deadline);
+  void keep_pace();
   Status merge_upward(const Suggestion& suggestion, io::Deadline deadline);
   Result<bool> merge_with_a_sibling(const Destination& node, io::Deadline deadline);
   Result<bool> merge(const Destination& node, const Siblings& siblings, io::Deadline deadline);
   Result<bool> pull_only_child_up(RootId root, io::Deadline deadline);
 
   Workshop& workshop_;
-  io::Mutex working_;
-  Latch latch_;
-  std::deque<Suggestion> suggestions_;
-  size_t suggested_bytes_ = 0;
-  io::Event has_suggestions_;
   Counter merges_;
-  io::TaskGroup tasks_;
+  size_t unpaced_bytes_ = 0;
+  Suggestions suggestions_;
 };
 
 }  // namespace spillway::btree

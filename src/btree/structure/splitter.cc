@@ -1,7 +1,10 @@
 #include "btree/structure/splitter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "btree/access/node.h"
 #include "btree/structure/separator.h"
+#include "io/tasks/task.h"
 
 namespace spillway::btree {
 
@@ -21,9 +24,30 @@ Status Splitter::make_room(std::span<const Mutation> pending, size_t spare_bytes
 }
 
 Result<Splitter::Overflow> Splitter::split(const Destination& node, Chooser choose, io::Deadline deadline) {
-  const Result<PageId> id = workshop_.navigator.find_id(node, deadline);
+  Result<PageId> id = workshop_.navigator.find_id(node, deadline);
   if (id.status().is(Code::not_found)) return Overflow();  // The tree has shrunk meanwhile.
   RETURN_IF_ERROR(id.status());
+
+  // With ascending keys, all commits find the same leaf full. If each reserved frames and a page to split it, a
+  // crowd would queue for those ever after. So they let the first do it, and look again.
+  constexpr io::Duration patience = std::chrono::milliseconds(50);
+  constexpr io::Duration pause = std::chrono::microseconds(100);
+  std::atomic<PageId>* announced = nullptr;
+  for (const io::Deadline end = std::min(deadline, io::after(patience));
+       node.level == 0 && io::now() < end;) {
+    std::atomic<PageId>& slot = being_split_[raw(*id) % being_split_.size()];
+    PageId other = no_hint;
+    if (slot.compare_exchange_strong(other, *id)) announced = &slot;
+    if (other != *id) break;
+    while (slot.load() == *id && io::now() < end) RETURN_IF_ERROR(io::sleep_for(pause));
+    ASSIGN_OR_RETURN(const pool::SharedPage leaf, workshop_.navigator.find(node, deadline));
+    if (!choose(*leaf)) return Overflow();
+    id = leaf->id();
+  }
+  const absl::Cleanup withdraw = [announced] {
+    if (announced != nullptr) announced->store(no_hint);
+  };
+
   if (*id != page_of(node.root)) return split_below_parent(node, *id, choose, deadline);
   RETURN_IF_ERROR(push_root_down(node, choose, deadline));
   return Overflow();
@@ -57,6 +81,7 @@ Result<Splitter::Overflow> Splitter::split_below_parent(const Destination& node,
   right.fences.lower = *separator;
   redo.begin_format(right_id, right, page::Ancestry::of(left.lsn()));
   copy_entries(left, left.search(*separator).index, redo);
+  redo.compress_format();
   redo.truncate(left, *separator);
   redo.begin_change(parent.id(), parent.lsn(), no_root);
   redo.insert(*separator, bytes_of(right_id));

@@ -3,6 +3,8 @@
 // that somebody else has changed things. The caller looks again, and repeats until there is room.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <span>
 
 #include "btree/structure/workshop.h"
@@ -31,6 +33,7 @@ class Splitter {
 
   Workshop& workshop_;
   Counter splits_;
+  std::array<std::atomic<PageId>, 64> being_split_{};  // Some of the leaves, by a hash. It is only a hint.
 };
 
 }  // namespace spillway::btree

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include "backup/backup.h"
+#include "base/release.h"
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore_source.h"
 #include "cluster/registry/last_backup.h"
@@ -19,7 +20,7 @@ Result<std::string> name_of_base(const BackupRequest& request) {
   if (request.base.find('/') == std::string::npos) return request.base;
   ASSIGN_OR_RETURN(const storage::Location base, storage::Location::parse(request.base));
   ASSIGN_OR_RETURN(const storage::Location backup, storage::Location::parse(request.location));
-  if (base.servers != backup.servers ||
+  if (base.servers != backup.servers || base.bucket != backup.bucket ||
       storage::parent_of_path(base.path) != storage::parent_of_path(backup.path)) {
     return error(Code::invalid_argument, "--base {}: expected a backup in the same directory as {}",
                  request.base, request.location);
@@ -32,6 +33,15 @@ bool shares_disk_with_cluster(const Target& target, const std::string& location)
   struct stat cluster{};
   return target.local() != nullptr && stat(location.c_str(), &backup) == 0 &&
          stat(target.local()->directory().c_str(), &cluster) == 0 && backup.st_dev == cluster.st_dev;
+}
+
+// A handshake knows only the numbers of versions, and a status their names.
+Status check_has_version_of(Target& target, const Status& failure) {
+  const Result<cluster::Survey> survey = target.survey(/*patience=*/{});
+  if (!survey.ok() || survey->primary() == nullptr || survey->primary()->status.version == release_name)
+    return {};
+  return failure.with_context(fmt::format("the cluster runs version {}, and this program is {}",
+                                          survey->primary()->status.version, release_name));
 }
 
 std::string_view describe(backup::BackupFate fate, bool is_dry_run) {
@@ -101,8 +111,11 @@ Status back_up(Target& target, const BackupRequest& request) {
     return cluster::find_head_for_backup(target.environment(), target.cluster_id(), keepers,
                                          target.etcd_endpoints(), lineage);
   };
-  ASSIGN_OR_RETURN(const backup::BackupSummary backup,
-                   backup::take_backup(target.environment(), options, show_progress));
+  const Result<backup::BackupSummary> taken =
+      backup::take_backup(target.environment(), options, show_progress);
+  if (taken.status().is(Code::invalid_argument))
+    RETURN_IF_ERROR(check_has_version_of(target, taken.status()));
+  ASSIGN_OR_RETURN(const backup::BackupSummary backup, taken);
   fmt::print("{} holds the database as of {}, in {}{}.\n", request.location,
              backup::format_time(backup.as_of), format_size(backup.size_bytes),
              backup.base.empty() ? "" : " on top of " + backup.base);

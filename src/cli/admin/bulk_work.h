@@ -25,7 +25,7 @@ using BulkWork = std::function<Status(io::Environment&)>;
 // `find_access` may wait for a disk too.
 inline Status run_bulk_work(const std::function<Access()>& find_access, const BulkWork& work) {
   return DiskWatch::run("Run the command again when it does", [&](DiskWatch&) -> Status {
-    ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(find_access()));
+    ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials_with_master_key(find_access()));
     keep_freed_memory_for_reuse();
     io::RealEnvironment environment({.workers = workers_for_bulk_work(), .credentials = credentials});
     return environment.run([&] { return work(environment); });

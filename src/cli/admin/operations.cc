@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "cli/admin/orders.h"
+#include "cli/node/bucket_check.h"
 #include "cli/node/run_node.h"
 #include "storage/common/location.h"
 
@@ -36,8 +37,10 @@ Status switch_over(Target& target, const std::string& successor) {
 }
 
 Status configure(Target& target, cluster::ControlRequest request) {
-  if (!request.archive.empty() && !storage::Location::names_servers(request.archive))
+  if (!request.archive.empty() && !storage::Location::is_remote(request.archive))
     request.archive = std::filesystem::absolute(request.archive);
+  // The keepers use their own settings, so the operator's machine need not have any.
+  if (has_bucket_settings()) RETURN_IF_ERROR(check_bucket_answers(target.environment(), request.archive));
   ASSIGN_OR_RETURN(const std::string settings, deliver_to_primary(target, request));
   fmt::print("{}\n", settings);
   return {};

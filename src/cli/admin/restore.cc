@@ -60,12 +60,12 @@ Status restore_cluster(io::Environment& environment, const backup::RestoreSource
   ASSIGN_OR_RETURN(const backup::RestorePoint point,
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(create_cluster(environment, manifest, point.position));
+  const std::string head = cluster::choose_restored_head(environment, point.signed_head, point.later_heads);
   for (const cluster::NodeRecord& node : manifest.nodes(cluster::NodeKind::storage)) {
     if (node.keeps_log)
-      RETURN_IF_ERROR(
-          cluster::leave_head_of_backup(environment, manifest.path(node.name), point.signed_head));
+      RETURN_IF_ERROR(cluster::leave_head_of_backup(environment, manifest.path(node.name), head));
   }
-  if (point.signed_head.empty()) fmt::print("{}\n", lack_of_head);
+  if (head.empty()) fmt::print("{}\n", lack_of_head);
   if (manifest.settings().archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
              backup::format_time(point.as_of), manifest.directory());
@@ -103,9 +103,9 @@ Status restore_own_share(io::Environment& environment, const backup::RestoreOpti
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(keeps_log ? storage::Node::create(environment, node, keepers, point.position)
                             : backup::mark_as_restored(environment.disk(), node.directory, point.position));
-  if (keeps_log)
-    RETURN_IF_ERROR(cluster::leave_head_of_backup(environment, node.directory, point.signed_head));
-  if (keeps_log && point.signed_head.empty()) fmt::print("{}\n", lack_of_head);
+  const std::string head = cluster::choose_restored_head(environment, point.signed_head, point.later_heads);
+  if (keeps_log) RETURN_IF_ERROR(cluster::leave_head_of_backup(environment, node.directory, head));
+  if (keeps_log && head.empty()) fmt::print("{}\n", lack_of_head);
   if (keeps_log && node.archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
              backup::format_time(point.as_of), point.position);
@@ -116,9 +116,11 @@ Status restore_own_share(io::Environment& environment, const backup::RestoreOpti
 
 Status restore(const RestoreRequest& request) {
   backup::RestoreSource source = request.source;
+  LocalSettings settings = request.settings;
+  settings.master_key = request.access.master_key;
   return run_on_source(request.access, source, [&](io::Environment& environment) -> Status {
     ASSIGN_OR_RETURN(const Manifest manifest,
-                     Manifest::plan(request.directory, request.settings, ClusterId{environment.random()}));
+                     Manifest::plan(request.directory, settings, ClusterId{environment.random()}));
     RETURN_IF_ERROR(environment.disk().create_directories(request.directory));
     ASSIGN_OR_RETURN(const io::DirectoryLock lock,
                      io::DirectoryLock::take(request.directory, io::after(time_to_get_directory)));

@@ -9,9 +9,9 @@ namespace {
 
 Result<Manifest> find_cluster_of(const std::string& backup) {
   io::RealEnvironment environment;
-  ASSIGN_OR_RETURN(const backup::BackupLabel label, environment.run([&] {
-    backup::LocalRepository repository(environment);
-    return backup::read_label(repository, backup);
+  ASSIGN_OR_RETURN(const backup::BackupLabel label, environment.run([&]() -> Result<backup::BackupLabel> {
+    ASSIGN_OR_RETURN(const backup::Destination where, backup::open_destination(environment, backup, {}));
+    return backup::read_label(*where.repositories.front(), where.path);
   }));
   if (label.cluster_directory.empty()) return error(Code::not_found, "it ran on separate machines");
   ASSIGN_OR_RETURN(Manifest manifest, Manifest::load(label.cluster_directory));
@@ -31,7 +31,9 @@ Status run_on_source(const Access& access, backup::RestoreSource& source, const 
     const Result<Manifest> cluster = find_cluster_of(source.backup);
     if (!cluster.ok()) return access;
     source.target.keepers = cluster->keeper_addresses();
-    return cluster->access();
+    Access found = cluster->access();
+    found.master_key = access.master_key;
+    return found;
   };
   return run_bulk_work(find_access, work);
 }

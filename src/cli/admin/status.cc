@@ -88,10 +88,36 @@ std::string format_versions(const Survey& survey) {
     }
   }
   std::string line = "Version  " + leading;
+  if (const std::string& former = survey.primary()->status.former_version; !former.empty())
+    line += fmt::format(", not final: `spillway upgrade --back` leads to {}", former);
   for (const auto& [version, names] : others) {
     line += fmt::format("; {} on {}", version, fmt::join(names, ", "));
   }
   return line + "\n";
+}
+
+// Nothing unless some node has a master key.
+std::string format_encryption(const Survey& survey) {
+  std::map<std::string, std::vector<std::string>> encrypted;
+  std::vector<std::string> plain;
+  bool has_key = false;
+  for (const Finding& node : survey.nodes) {
+    if (!node.tells_of_its_disk()) continue;
+    has_key |= node.status.is_encrypted || !node.status.master_key.empty();
+    if (!node.status.is_encrypted) {
+      plain.push_back(node.record.name);
+    } else if (node.record.kind == NodeKind::storage) {
+      encrypted[node.status.master_key].push_back(node.record.name);
+    }
+  }
+  if (!has_key) return "";
+  std::vector<std::string> clauses;
+  for (const auto& [key, names] : encrypted) {
+    clauses.push_back("encrypted under " + (key.empty() ? "a former master key" : "master key " + key));
+    if (encrypted.size() > 1) clauses.back() += fmt::format(" on {}", fmt::join(names, ", "));
+  }
+  if (!plain.empty()) clauses.push_back(fmt::format("not yet encrypted on {}", fmt::join(plain, ", ")));
+  return fmt::format("Disks    {}\n", fmt::join(clauses, "; "));
 }
 
 std::string format_counters(const cluster::NodeStatus& primary) {
@@ -155,9 +181,11 @@ std::string format_table(const Survey& survey, bool in_colour) {
   table += format_counters(survey.primary()->status) +
            fmt::format("Hot set  {}\nGrowth   {}\n", outlook.describe_hot_set(), outlook.describe_growth());
   for (const std::string& slot : outlook.describe_slots()) table += fmt::format("Slot     {}\n", slot);
+  for (const std::string& each : outlook.describe_subscriptions())
+    table += fmt::format("Source   {}\n", each);
   if (const std::string& why = survey.primary()->status.handover; !why.empty())
     table += fmt::format("Handover {}\n", why);
-  return table + format_versions(survey);
+  return table + format_encryption(survey) + format_versions(survey);
 }
 
 Status print_status(Target& target) {

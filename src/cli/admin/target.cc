@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/admin/bulk_work.h"
+#include "cli/local/command_line.h"
 #include "cli/local/launcher.h"
 #include "io/real/directory_lock.h"
 #include "io/real/environment.h"
@@ -66,8 +67,11 @@ Status Target::run(const TargetOptions& options, const std::function<Status(Targ
     return error(Code::invalid_argument,
                  "which cluster? Expected --dir, or --config, or --cluster and --etcd");
   }
-  const Access access = manifest ? manifest->access() : options.access;
-  ASSIGN_OR_RETURN(const io::Credentials credentials, load_credentials(access));
+  Access access = manifest ? manifest->access() : options.access;
+  if (options.access.master_key.is_given()) access.master_key = options.access.master_key;
+  ASSIGN_OR_RETURN(const io::Credentials credentials, options.needs_master_key
+                                                          ? load_credentials_with_master_key(access)
+                                                          : load_credentials(access));
   io::RealEnvironment environment({.workers = workers_for_bulk_work(), .credentials = credentials});
   Target target(environment, access, std::move(manifest));
   return environment.run([&]() -> Status {
@@ -166,6 +170,11 @@ Status Target::drop_local_node(const std::string& name) {
     manifest.remove_node(name);
     return stop_nodes(manifest, {NodeRecord{.name = name}});
   });
+}
+
+Status Target::set_local_cache(uint64_t bytes) {
+  RETURN_IF_ERROR(change_manifest([&](Manifest& manifest) { return manifest.set_local_cache(bytes); }));
+  return write_settings_file(environment_.disk(), *manifest_);
 }
 
 Status Target::dismiss_node(const std::string& name) {

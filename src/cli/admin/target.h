@@ -17,6 +17,7 @@ namespace spillway::cli {
 struct TargetOptions {
   std::string directory;
   Access access;  // If there is no directory.
+  bool needs_master_key = false;
 };
 
 class Target {
@@ -48,6 +49,8 @@ class Target {
   Result<cluster::NodeRecord> plan_local_node(const cluster::NodeRecord& wanted);
   Status start_local_node(const cluster::NodeRecord& node);
   Status drop_local_node(const std::string& name);
+  // It counts from the next start or switch of each database node.
+  Status set_local_cache(uint64_t bytes);
   // For a node that is no member: tells each database node that answers, and drops it if it is local.
   Status dismiss_node(const std::string& name);
   // For a record that no node stands behind any more. A node of that name is listed again if it starts.

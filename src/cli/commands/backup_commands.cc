@@ -27,8 +27,9 @@ Status back_up_locally(Target& target, const BackupRequest& request, DiskWatch& 
   return back_up(target, request);
 }
 
-Status run_backup(const TargetOptions& options, const BackupRequest& request) {
-  if (storage::Location::names_servers(request.location))
+Status run_backup(TargetOptions options, const BackupRequest& request) {
+  options.needs_master_key = !storage::Location::names_servers(request.location);
+  if (storage::Location::is_remote(request.location))
     return Target::run(options, [&](Target& target) { return back_up(target, request); });
   return DiskWatch::run(
       "What has been copied is kept: run the same command again to go on", [&](DiskWatch& watch) {
@@ -45,10 +46,13 @@ void add_backup(Commands& commands) {
        "Take a consistent, checksummed backup while the cluster runs, or go on with an unfinished one",
        {"spillway backup --dir /var/tmp/ledger --to /backups/monday",
         "spillway backup --dir /var/tmp/ledger --to /backups/tuesday --incremental",
+        "spillway backup --dir /var/tmp/ledger --to s3://ledger/daily/monday",
         "spillway backup --config admin.toml --to spillway://10.0.5.1:7300,10.0.5.2:7300/daily/monday"}},
       [options, request] { return run_backup(*options, *request); });
   add_target_flags(command, *options);
-  command.add_option("--to", request->location, "A new or empty directory, here or on backup servers")
+  command
+      .add_option("--to", request->location,
+                  "A new or empty directory: here, on backup servers or in a bucket")
       ->required()
       ->check(find_mistake_in_place)
       ->type_name("PLACE");
@@ -143,12 +147,17 @@ void add_backup_server(Commands& commands) {
       ->required();
   command.add_option("--dir", process->directory, "Where it keeps them")
       ->check([](const std::string& text) {
-        return storage::Location::names_servers(text) ? "expected a directory of this machine"
-                                                      : find_mistake_in_place(text);
+        return storage::Location::is_remote(text) ? "expected a directory of this machine"
+                                                  : find_mistake_in_place(text);
       })
       ->required()
       ->type_name("DIR");
   add_count(command, "--workers", process->workers, 1, 256, "Threads")->capture_default_str();
+  command.add_flag("--check", process->only_checks, "Only try this program against the settings");
+  command
+      .add_option("--program-dir", process->program_directory,
+                  "Where it keeps the version that it runs, until `spillway upgrade`; not within --dir")
+      ->type_name("DIR");
   add_access_flags(command, process->access);
 }
 

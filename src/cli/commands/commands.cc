@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <filesystem>
 
+#include "cli/commands/bucket_flags.h"
 #include "storage/common/location.h"
 
 namespace spillway::cli {
@@ -149,6 +151,27 @@ void add_credential_flags(CLI::App& command, Access& access, const std::string& 
   certificate->needs(key, authority);
   key->needs(certificate);
   authority->needs(certificate);
+  add_master_key_flags(command, access.master_key);
+  add_bucket_flags(command);
+}
+
+void add_master_key_flags(CLI::App& command, MasterKeyFlags& flags) {
+  const std::string group = "Encryption at rest";
+  const auto is_not_empty = [](const std::string& text) { return text.empty() ? "it is empty" : ""; };
+  CLI::Option* file =
+      command
+          .add_option_function<std::string>(
+              "--master-key-file",
+              [&flags](const std::string& path) { flags.file = std::filesystem::absolute(path); },
+              "64 hexadecimal digits, and any former keys on further lines")
+          ->check(is_not_empty)
+          ->type_name("FILE")
+          ->group(group);
+  command.add_option("--master-key-command", flags.command, "A shell command that prints the same")
+      ->check(is_not_empty)
+      ->excludes(file)
+      ->type_name("COMMAND")
+      ->group(group);
 }
 
 }  // namespace spillway::cli

@@ -60,6 +60,7 @@ CLI::Option* add_addresses(CLI::App& command, const std::string& flag, std::vect
 std::string find_mistake_in_place(const std::string& text);
 void add_target_flags(CLI::App& command, TargetOptions& options);
 void add_access_flags(CLI::App& command, Access& access);
+void add_master_key_flags(CLI::App& command, MasterKeyFlags& flags);
 void add_credential_flags(CLI::App& command, Access& access, const std::string& group);
 // Returns the flag that names the backup.
 CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, backup::RestoreSource& source);

@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include "cli/commands/bucket_flags.h"
 #include "cli/commands/commands.h"
 #include "cli/local/up_and_down.h"
 #include "storage/common/location.h"
@@ -34,6 +35,8 @@ void add_up(Commands& commands) {
       ->required()
       ->type_name("DIR");
   add_cluster_settings(command, flags->settings);
+  add_master_key_flags(command, flags->settings.master_key);
+  add_bucket_flags(command);
   add_count(command, "--timeout", flags->timeout_s, 1, 86400,
             "Seconds to wait for the database to take transactions")
       ->capture_default_str();
@@ -72,6 +75,8 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
   add_count(command, "--gateway-workers", settings.gateway_workers, 1, 256,
             "Threads of a gateway; by default all together have a sixth of the cores")
       ->needs(gateways);
+  add_count(command, "--max-connections", settings.max_connections, 1, 1 << 20,
+            "Of clients, for the primary and for each gateway; 10,000 by default");
   add_size(command, "--local-cache", settings.local_cache_bytes, "The primary's cache, whatever the scale");
   add_size(command, "--remote-memory", settings.remote_memory_bytes,
            "Of all memory nodes together, whatever the scale");
@@ -98,8 +103,7 @@ void add_cluster_settings(CLI::App& command, LocalSettings& settings) {
       "Threads of a database node; by default 7/16 of the cores, and then the nodes keep to their own cores");
   add_addresses(command, "--etcd", settings.etcd, "Use this etcd instead of starting one");
   const auto set_archive = [&settings](const std::string& path) {
-    settings.archive =
-        storage::Location::names_servers(path) ? path : std::filesystem::absolute(path).string();
+    settings.archive = storage::Location::is_remote(path) ? path : std::filesystem::absolute(path).string();
   };
   command
       .add_option_function<std::string>("--archive", set_archive,

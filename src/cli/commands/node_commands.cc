@@ -65,6 +65,18 @@ void add_process_flags(CLI::App& command, NodeProcess& process, NodeKind kind, s
   add_zone_round_trip(
       command, process.zone_round_trip,
       "For benchmarks: add this to the round trip when it calls any host but that of --listen");
+  command.add_flag("--check", process.only_checks,
+                   "Only try this program against the settings and the directory");
+  if (kind != NodeKind::gateway) {
+    command
+        .add_option("--program-dir", process.program_directory,
+                    "Where it keeps the version that it runs, until `spillway upgrade`; by default in --dir")
+        ->type_name("DIR");
+    command
+        .add_option("--pid-file", process.pid_file,
+                    "Rewritten if a failed upgrade leaves the node another process")
+        ->type_name("FILE");
+  }
   add_access_flags(command, process.access);
   command.get_option("--cluster")->required();
   command.parse_complete_callback([&self = process.self] {
@@ -80,8 +92,10 @@ Status run_memory(const NodeProcess& process) {
   or_wrong_setting(check_fits_in_memory("--capacity", process.self.capacity_bytes));
   return_freed_memory_promptly();
   if (process.keeps_memory) return run_node(process, cluster::start_memory_role_with_kept_pages);
-  free_kept_memory(process.access.cluster, process.self.name).ignore();  // It would need that room.
-  return run_node(process, cluster::start_memory_role);
+  return run_node(process, [](io::Environment& environment, const NodeSettings& node) {
+    free_kept_memory(node.cluster, node.self.name).ignore();  // It would need that room.
+    return cluster::start_memory_role(environment, node);
+  });
 }
 
 void add_memory(Commands& commands) {
@@ -93,8 +107,9 @@ void add_memory(Commands& commands) {
        "Run a memory node, which holds the pages that the primary has evicted",
        {"spillway memory --config /etc/spillway/spillway.toml --listen 10.0.1.7:7200 --capacity 128GiB"}},
       [process, only_frees] {
-        return *only_frees ? free_kept_memory(process->access.cluster, process->self.name)
-                           : run_memory(*process);
+        return *only_frees && !process->only_checks
+                   ? free_kept_memory(process->access.cluster, process->self.name)
+                   : run_memory(*process);
       });
   add_process_flags(command, *process, NodeKind::memory, 1);
   add_size(command, "--capacity", process->self.capacity_bytes, "The memory that it gives to pages")
@@ -119,6 +134,8 @@ Status run_storage(const StorageFlags& flags) {
   options.listen = flags.process.self.address;
   options.directory = flags.process.directory;
   options.zone = flags.process.self.zone;
+  if (flags.process.only_checks && (!flags.restore.backup.empty() || !flags.founders.empty()))
+    or_wrong_setting(error(Code::invalid_argument, "--check excludes --create and --restore"));
   if (!flags.restore.backup.empty()) {
     RestoredFleet fleet = flags.restored_fleet;
     fleet.keepers = flags.founders.empty() ? options.keepers : flags.founders;
@@ -130,14 +147,17 @@ Status run_storage(const StorageFlags& flags) {
   if (flags.founders.empty()) {
     NodeProcess process = flags.process;
     process.self.keeps_log = options.keepers.empty();
-    return run_node(process,
-                    [&](io::Environment& environment,
-                        const NodeSettings& settings) -> Result<std::unique_ptr<cluster::Role>> {
-                      RETURN_IF_ERROR(check_no_unfinished_restore(environment.disk(), options.directory));
-                      return cluster::start_storage_role(environment, settings, options);
-                    });
+    return run_node(
+        process,
+        [&](io::Environment& environment,
+            const NodeSettings& settings) -> Result<std::unique_ptr<cluster::Role>> {
+          RETURN_IF_ERROR(check_no_unfinished_restore(environment.disk(), options.directory));
+          return cluster::start_storage_role(environment, settings, options);
+        },
+        [&](io::Environment& environment) { return storage::Node::check_directory(environment, options); });
   }
-  io::RealEnvironment environment;
+  ASSIGN_OR_RETURN(const auto master_key, load_master_key(flags.process.access.master_key));
+  io::RealEnvironment environment({.credentials = {.master_key = master_key}});
   RETURN_IF_ERROR(
       environment.run([&] { return check_no_unfinished_restore(environment.disk(), options.directory); }));
   RETURN_IF_ERROR(
@@ -233,9 +253,14 @@ Status run_database(DatabaseFlags& flags, StartDatabase start_database) {
   give_the_tail_its_share(flags.settings);
   return_freed_memory_promptly();
   reuse_buffers_of_database();
-  return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {
-    return start_database(environment, node, flags.settings);
-  });
+  return run_node(
+      flags.process,
+      [&](io::Environment& environment, const NodeSettings& node) {
+        return start_database(environment, node, flags.settings);
+      },
+      [&](io::Environment& environment) {
+        return cluster::check_database_directory(environment.disk(), flags.settings.directory);
+      });
 }
 
 void add_database(Commands& commands, StartDatabase start_database) {

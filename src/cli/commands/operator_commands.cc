@@ -1,7 +1,9 @@
 #include "cli/admin/operations.h"
 #include "cli/admin/orders.h"
+#include "cli/admin/rotate_key.h"
 #include "cli/admin/status.h"
 #include "cli/admin/storage_operations.h"
+#include "cli/admin/upgrade.h"
 #include "cli/commands/commands.h"
 
 namespace spillway::cli {
@@ -34,6 +36,52 @@ void add_switchover(Commands& commands) {
   command.add_option("--to", *successor, "Which standby; by default any that answers")->type_name("NODE");
 }
 
+CLI::App& add_switch(Commands& commands, const Commands::Description& description,
+                     const std::shared_ptr<UpgradeOptions>& options) {
+  CLI::App& command = commands.add_for_target(description, [options](Target& target) -> Status {
+    ASSIGN_OR_RETURN(const std::string outcome, switch_version(target, *options));
+    fmt::print("{}.\n", outcome);
+    return {};
+  });
+  command
+      .add_option("--excuse", options->excused,
+                  "Go without these nodes, or the backup servers at these addresses. Each follows by itself "
+                  "when it is back")
+      ->delimiter(',')
+      ->multi_option_policy(CLI::MultiOptionPolicy::TakeAll)
+      ->type_name("NODE,...");
+  add_addresses(command, "--backup-servers", options->backup_servers,
+                "Those that do not hold the archive, whose servers follow anyway");
+  return command;
+}
+
+void add_upgrade_commands(Commands& commands) {
+  const auto options = std::make_shared<UpgradeOptions>();
+  CLI::App& upgrade =
+      add_switch(commands,
+                 {operator_group,
+                  "upgrade",
+                  "Switch all nodes but the gateways to the installed program, or restart them in place",
+                  {"spillway upgrade --config /etc/spillway/spillway.toml",
+                   "spillway upgrade --dir /var/tmp/ledger --back"}},
+                 options);
+  upgrade.add_flag_callback(
+      "--back", [options] { options->kind = cluster::Switch::back; },
+      "To the program that they ran before, unless this one has been finalized");
+  add_count(upgrade, "--time-limit", options->time_limit_s, 1, 3600,
+            "Seconds after which all nodes go back, unless they serve")
+      ->capture_default_str();
+  add_size(upgrade, "--local-cache", options->local_cache_bytes,
+           "With --dir: the database nodes' cache from now on");
+
+  add_switch(commands,
+             {operator_group,
+              "finalize",
+              "Give up the way back from an upgrade, and let the nodes store the new formats",
+              {"spillway finalize --config /etc/spillway/spillway.toml"}},
+             std::make_shared<UpgradeOptions>(UpgradeOptions{.kind = cluster::Switch::finalize}));
+}
+
 void add_configure(Commands& commands) {
   const auto request = std::make_shared<cluster::ControlRequest>();
   request->kind = cluster::ControlKind::configure;
@@ -50,6 +98,14 @@ void add_configure(Commands& commands) {
           ->check(find_mistake_in_place)
           ->type_name("PLACE");
   command.add_flag("--no-archive", request->stops_archive, "Stop archiving the log")->excludes(archive);
+}
+
+void add_rotate_key(Commands& commands) {
+  commands.add_for_target({operator_group,
+                           "rotate-key",
+                           "Change the master key to the one that now comes first in the nodes' key file",
+                           {"spillway rotate-key --dir /var/tmp/ledger"}},
+                          rotate_key);
 }
 
 void add_memory_commands(Commands& commands) {
@@ -135,7 +191,9 @@ void add_abort(Commands& commands) {
 void add_operator_commands(Commands& commands) {
   add_status(commands);
   add_switchover(commands);
+  add_upgrade_commands(commands);
   add_configure(commands);
+  add_rotate_key(commands);
   add_memory_commands(commands);
   add_storage_commands(commands);
   add_replace_storage(commands);

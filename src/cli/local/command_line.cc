@@ -4,15 +4,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "cli/local/core_plan.h"
+#include "cli/node/inheritance.h"
 
 namespace spillway::cli {
 namespace {
 
 using cluster::NodeKind;
 using cluster::NodeRecord;
+
+constexpr std::string_view settings_file = "run/settings.toml";
 
 class CommandLine {
  public:
@@ -57,15 +59,23 @@ CommandLine etcd_command(const Manifest& manifest, const NodeRecord& node) {
 
 CommandLine node_command(const Manifest& manifest, const NodeRecord& node) {
   const Access access = manifest.access();
-  CommandLine command({std::filesystem::read_symlink("/proc/self/exe"), to_string(node.kind)});
+  CommandLine command({path_of_this_program(), to_string(node.kind)});
   command.add("name", node.name).add("listen", node.address).add("monitor", node.monitor);
   command.add("cluster", fmt::format("{:016x}", raw(access.cluster)))
       .add("etcd", fmt::to_string(fmt::join(access.etcd, ",")));
   command.add("secret-file", role_file(manifest.path("credentials"), principal_of(node.kind)));
+  if (node.kind != NodeKind::gateway) {
+    command.add("program-dir", manifest.path("programs"))
+        .add("pid-file", manifest.path("run/" + node.name + ".pid"));
+  }
   if (!node.zone.empty()) command.add("zone", node.zone);
   if (const io::Duration round_trip = manifest.settings().zone_round_trip;
       round_trip != io::Duration::zero()) {
     command.add("zone-round-trip", absl::FormatDuration(absl::FromChrono(round_trip)));
+  }
+  if (node.kind == NodeKind::storage || node.kind == NodeKind::database) {
+    if (!access.master_key.file.empty()) command.add("master-key-file", access.master_key.file);
+    if (!access.master_key.command.empty()) command.add("master-key-command", access.master_key.command);
   }
   if (access.encrypts_on_loopback) command.add("encrypt-loopback", true);
   if (const io::Cores cores = cores_for(manifest, node); !cores.empty()) {
@@ -95,7 +105,9 @@ CommandLine storage_command(const Manifest& manifest, const NodeRecord& node) {
   return command;
 }
 
-void add_client_certificate(const Manifest& manifest, CommandLine& command) {
+void add_client_flags(const Manifest& manifest, CommandLine& command) {
+  if (const size_t most = manifest.settings().max_connections; most != 0)
+    command.add("max-connections", most);
   if (const io::TlsFiles tls = manifest.access().tls; manifest.settings().tls) {
     command.add("client-tls-certificate", tls.certificate).add("client-tls-key", tls.key);
   }
@@ -109,12 +121,11 @@ CommandLine database_command(const Manifest& manifest, const NodeRecord& node) {
   if (node.readers.port != 0) command.add("readers", node.readers);
   command.add("storage-nodes", fmt::to_string(fmt::join(manifest.keeper_addresses(), ",")));
   command.add("keeper-count", manifest.keeper_count());
-  command.add("local-cache", manifest.local_cache_bytes())
-      .add("workers", database_workers(manifest.settings()));
+  command.add("config", manifest.path(settings_file)).add("workers", database_workers(manifest.settings()));
   if (const io::Cores cores = standby_cores(manifest); !cores.empty()) {
     command.add("standby-cores", fmt::to_string(fmt::join(cores, ",")));
   }
-  add_client_certificate(manifest, command);
+  add_client_flags(manifest, command);
   return command;
 }
 
@@ -124,11 +135,18 @@ CommandLine gateway_command(const Manifest& manifest, const NodeRecord& node) {
   CommandLine command = node_command(manifest, node);
   command.add("clients", node.clients).add("databases", fmt::to_string(fmt::join(databases, ",")));
   command.add("workers", gateway_workers(manifest.settings()));
-  add_client_certificate(manifest, command);
+  add_client_flags(manifest, command);
   return command;
 }
 
 }  // namespace
+
+Status write_settings_file(io::Disk& disk, const Manifest& manifest) {
+  const std::string path = manifest.path(settings_file);
+  const std::string text = fmt::format("[database]\nlocal-cache = {}\n", manifest.local_cache_bytes());
+  const Result<std::string> present = disk.read_file(path);
+  return present.ok() && *present == text ? Status() : disk.replace_file(path, text);
+}
 
 std::vector<std::string> command_line_for(const Manifest& manifest, const NodeRecord& node) {
   if (node.kind == NodeKind::etcd) return etcd_command(manifest, node).words();

@@ -9,5 +9,7 @@
 namespace spillway::cli {
 
 std::vector<std::string> command_line_for(const Manifest& manifest, const cluster::NodeRecord& node);
+// What can change while the nodes run is in a file, which they read again at `spillway upgrade`.
+Status write_settings_file(io::Disk& disk, const Manifest& manifest);
 
 }  // namespace spillway::cli

@@ -41,6 +41,11 @@ CorePlan plan_cores(const LocalSettings& settings) {
   for (size_t worker = 0; worker < workers; ++worker)
     plan.database.push_back(cores[worker * (log_writer - cores.begin()) / workers]);
   plan.database.push_back(*log_writer);
+  // On their own cores alone the memory nodes cap clients that pipeline, and those leave most of the clients' idle
+  // (journal/time-on-one-machine.md).
+  std::ranges::copy_if(cores.begin(), log_writer, std::back_inserter(plan.memory),
+                       [&](auto core) { return std::ranges::count(plan.database, core) == 0; });
+  std::ranges::sort(plan.memory);
   return plan;
 }
 

@@ -1,7 +1,7 @@
 // How the nodes of a cluster on one machine share its cores, much as separate machines would have
 // it: each thread of the primary has a core, the memory nodes have a few between them, and so have the other
-// nodes. Over a quarter are left to the clients, which run wherever the kernel puts them. journal/cores.md
-// has the measurements.
+// nodes. Over a quarter are for the clients, which run wherever the kernel puts them, and which the memory
+// nodes may join there. journal/cores.md has the measurements.
 #pragma once
 
 #include "cli/local/manifest.h"

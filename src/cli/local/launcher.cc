@@ -53,6 +53,7 @@ bool signal_and_wait(const Manifest& manifest, const std::vector<NodeRecord>& no
 Status Launcher::start(const std::vector<NodeRecord>& nodes) {
   RETURN_IF_ERROR(environment_.disk().create_directories(manifest_.path("run")));
   RETURN_IF_ERROR(environment_.disk().create_directories(manifest_.path("logs")));
+  RETURN_IF_ERROR(write_settings_file(environment_.disk(), manifest_));
   RETURN_IF_ERROR(start_missing(nodes));
   RETURN_IF_ERROR(poll(nodes, start_time_limit, [&](const Survey& survey) -> Status {
     // A node that was killed a moment ago may have seemed to be running.

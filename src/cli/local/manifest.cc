@@ -21,11 +21,13 @@ namespace spillway::cli {
 using cluster::NodeKind;
 using cluster::NodeRecord;
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MasterKeyFlags, file, command)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalSettings, scale, port, memory_nodes, storage_nodes,
                                                 standbys, local_cache_bytes, remote_memory_bytes,
                                                 log_limit_bytes, slow_storage, tls, encrypts_on_loopback,
                                                 database_workers, etcd, archive, slow_storage_rate, zones,
-                                                gateways, gateway_workers, zone_round_trip, keeps_memory)
+                                                gateways, gateway_workers, zone_round_trip, keeps_memory,
+                                                master_key, max_connections)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest::Contents, format, cluster, settings, nodes, names_given,
                                    ports_given)
 
@@ -95,11 +97,18 @@ Result<Manifest> Manifest::plan(const std::string& directory, const LocalSetting
     for (size_t i = 0; i < settings.memory_nodes; ++i) RETURN_IF_ERROR(manifest.add_node(node).status());
   }
   RETURN_IF_ERROR(manifest.give_read_ports());
-  for (size_t i = 0; i < settings.gateways; ++i) {
-    RETURN_IF_ERROR(manifest.add_node({.kind = NodeKind::gateway}).status());
-    ASSIGN_OR_RETURN(manifest.contents_.nodes.back().clients, manifest.next_address(loopback));
-  }
+  RETURN_IF_ERROR(manifest.add_gateways(settings));
   return manifest;
+}
+
+Status Manifest::add_gateways(const LocalSettings& wanted) {
+  while (nodes(NodeKind::gateway).size() < wanted.gateways) {
+    RETURN_IF_ERROR(add_node({.kind = NodeKind::gateway}).status());
+    ASSIGN_OR_RETURN(contents_.nodes.back().clients, next_address(loopback));
+  }
+  contents_.settings.gateways = wanted.gateways;
+  if (wanted.gateway_workers != 0) contents_.settings.gateway_workers = wanted.gateway_workers;
+  return {};
 }
 
 Result<Manifest> Manifest::load(const std::string& directory) {
@@ -147,6 +156,14 @@ size_t Manifest::keeper_count() const {
   return settings().storage_nodes == 5 ? 5 : std::min<size_t>(settings().storage_nodes, 3);
 }
 
+Status Manifest::set_local_cache(uint64_t bytes) {
+  LocalSettings changed = settings();
+  changed.local_cache_bytes = bytes;
+  RETURN_IF_ERROR(plan(directory_, changed, contents_.cluster).status());
+  contents_.settings = std::move(changed);
+  return {};
+}
+
 uint64_t Manifest::local_cache_bytes() const {
   return settings().local_cache_bytes != 0 ? settings().local_cache_bytes
                                            : full_local_cache_bytes / settings().scale;
@@ -162,7 +179,8 @@ Access Manifest::access() const {
   Access access{.cluster = contents_.cluster,
                 .etcd = settings().etcd,
                 .secret_file = path("secret"),
-                .encrypts_on_loopback = settings().encrypts_on_loopback};
+                .encrypts_on_loopback = settings().encrypts_on_loopback,
+                .master_key = settings().master_key};
   for (const NodeRecord& node : nodes(NodeKind::etcd)) access.etcd.push_back(node.monitor);
   if (settings().tls) access.tls = {path("tls/node.pem"), path("tls/node.key"), path("tls/authority.pem")};
   return access;

@@ -1,6 +1,7 @@
 // A cluster on one machine, as DIR/cluster.json records it. The rest of DIR:
 //   <node>/          a node's data, and nothing else, so that it can be wiped or rolled back
 //   logs/<node>.log  run/<node>.pid  run/<node>.namespace  password  secret  credentials/<role>.key  tls/
+//   programs/        the version that each node runs      run/settings.toml
 #pragma once
 
 #include <cstdint>
@@ -8,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/formats.h"
 #include "base/units.h"
 #include "cli/node/access.h"
 #include "cluster/registry/node_record.h"
@@ -43,7 +45,9 @@ struct LocalSettings {
   bool keeps_memory = false;      // See NodeProcess::keeps_memory.
   size_t database_workers = 0;    // Zero: as suits the machine.
   size_t gateway_workers = 0;     // Likewise.
+  size_t max_connections = 0;     // Zero: the nodes' own default.
   std::vector<io::Address> etcd;  // None: it starts its own.
+  MasterKeyFlags master_key;
 
   bool operator==(const LocalSettings&) const = default;
 };
@@ -71,6 +75,7 @@ class Manifest {
   size_t keeper_count() const;
 
   uint64_t local_cache_bytes() const;
+  Status set_local_cache(uint64_t bytes);
   uint64_t memory_node_bytes() const;
   Access access() const;  // With the master secret.
   Result<std::string> connection_string() const;
@@ -84,9 +89,12 @@ class Manifest {
   // Names and ports are never used twice. A node without a zone gets the one that has the fewest of its kind.
   Result<cluster::NodeRecord> add_node(cluster::NodeRecord node);
   void remove_node(const std::string& name);
+  // Until it has as many as those settings name.
+  Status add_gateways(const LocalSettings& wanted);
+  void set_master_key(const MasterKeyFlags& flags) { contents_.settings.master_key = flags; }
 
   struct Contents {
-    unsigned format = 1;
+    unsigned format = formats::local_cluster.version;
     ClusterId cluster{};
     LocalSettings settings;
     std::vector<cluster::NodeRecord> nodes;

@@ -2,11 +2,14 @@
 
 #include "cli/local/create.h"
 #include "cli/local/launcher.h"
+#include "cli/local/process.h"
+#include "cli/node/bucket_check.h"
 #include "cli/node/unfinished_restore.h"
 #include "cluster/node/control.h"
 #include "io/real/directory_lock.h"
 #include "io/real/environment.h"
 #include "storage/common/location.h"
+#include "storage/node.h"
 
 namespace spillway::cli {
 namespace {
@@ -39,8 +42,9 @@ Status stop_cluster(const Manifest& manifest) {
   return {};
 }
 
-Result<Manifest> create(const std::string& directory, const LocalSettings& settings) {
-  io::RealEnvironment environment;
+Result<Manifest> create(const std::string& directory, const LocalSettings& settings,
+                        const io::Credentials& with_given_key) {
+  io::RealEnvironment environment({.credentials = with_given_key});
   return environment.run([&]() -> Result<Manifest> {
     ASSIGN_OR_RETURN(Manifest manifest, Manifest::plan(directory, settings, ClusterId{environment.random()}));
     RETURN_IF_ERROR(check_no_unfinished_restore(environment.disk(), directory));
@@ -48,6 +52,37 @@ Result<Manifest> create(const std::string& directory, const LocalSettings& setti
     RETURN_IF_ERROR(create_cluster(environment, manifest));
     return manifest;
   });
+}
+
+// Unlike its other settings, a cluster's master key can come later, or move. It is checked before any node starts.
+Status settle_master_key(Manifest& manifest, const MasterKeyFlags& given, io::Credentials credentials) {
+  std::vector<NodeRecord> stopped = manifest.nodes(NodeKind::storage);
+  if (!given.is_given()) {
+    std::erase_if(stopped,
+                  [&](const auto& node) { return Process(manifest.directory(), node.name).is_running(); });
+    if (stopped.empty()) return {};
+    ASSIGN_OR_RETURN(credentials.master_key, load_master_key(manifest.settings().master_key));
+  }
+  io::RealEnvironment environment({.credentials = credentials});
+  return environment.run([&]() -> Status {
+    for (const NodeRecord& node : stopped) {
+      // Anything else is that node's own trouble, and the others may do without it.
+      const Status checked = storage::Node::check_master_key(environment, manifest.path(node.name));
+      if (checked.is(Code::not_permitted)) return checked;
+    }
+    if (!given.is_given() || given == manifest.settings().master_key) return {};
+    manifest.set_master_key(given);
+    fmt::print(stderr, "spillway: each node takes the master key from there at its next start\n");
+    return manifest.save(environment.disk());
+  });
+}
+
+// Gateways keep nothing, so a cluster can get more of them later.
+Status add_gateways(Manifest& manifest, const LocalSettings& wanted) {
+  if (wanted.gateways <= manifest.nodes(NodeKind::gateway).size()) return {};
+  RETURN_IF_ERROR(manifest.add_gateways(wanted));
+  io::RealEnvironment environment;
+  return environment.run([&] { return manifest.save(environment.disk()); });
 }
 
 // The first database is appointed, so that a new cluster's primary is the one at --port.
@@ -106,24 +141,34 @@ Status introduce(const Manifest& manifest) {
 Status up(const std::string& directory, const LocalSettings& settings, io::Duration time_limit,
           bool trusts_disks) {
   RETURN_IF_ERROR(Manifest::plan(directory, settings, ClusterId{}).status());
+  io::Credentials with_given_key;
+  ASSIGN_OR_RETURN(with_given_key.master_key, load_master_key(settings.master_key));
   {
     io::RealEnvironment environment;
     const auto make = [&](const std::string& path) {
       return environment.run([&] { return environment.disk().create_directories(path); });
     };
     // A cluster that exists must start beside a failed archive, or nothing could move that.
-    if (!settings.archive.empty() && !storage::Location::names_servers(settings.archive) &&
+    if (!settings.archive.empty() && !storage::Location::is_remote(settings.archive) &&
         !Manifest::load(directory).ok())
       RETURN_IF_ERROR(make(settings.archive).with_context("--archive"));
+    if (!Manifest::load(directory).ok())
+      RETURN_IF_ERROR(check_bucket_answers(settings.archive).with_context("--archive"));
     RETURN_IF_ERROR(make(directory));
   }
   ASSIGN_OR_RETURN(const io::DirectoryLock lock,
                    io::DirectoryLock::take(directory, io::after(lock_time_limit)));
   Result<Manifest> manifest = Manifest::load(directory);
   const bool is_new = manifest.status().is(Code::not_found);
-  if (is_new) manifest = create(directory, settings);
+  if (is_new) manifest = create(directory, settings, with_given_key);
   RETURN_IF_ERROR(manifest.status());
-  if (settings != manifest->settings() && settings != LocalSettings()) {
+  if (!is_new) RETURN_IF_ERROR(settle_master_key(*manifest, settings.master_key, with_given_key));
+  RETURN_IF_ERROR(add_gateways(*manifest, settings));
+  LocalSettings applied{.master_key = settings.master_key};
+  if (settings.gateways == manifest->settings().gateways) applied.gateways = settings.gateways;
+  if (settings.gateway_workers == manifest->settings().gateway_workers)
+    applied.gateway_workers = settings.gateway_workers;
+  if (settings != manifest->settings() && settings != applied) {
     fmt::print(stderr, "spillway: {} exists, so it keeps the settings that it had\n", directory);
   }
 

@@ -8,6 +8,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "io/master_key.h"
+
 namespace spillway::cli {
 namespace {
 
@@ -45,7 +47,8 @@ Result<io::Keyring> load_keyring(const std::string& path, io::Principal if_maste
 }
 
 Result<io::Credentials> load(const Access& access, io::Principal if_master) {
-  io::Credentials credentials{.encrypts_on_loopback = access.encrypts_on_loopback};
+  io::Credentials credentials{.encrypts_on_loopback = access.encrypts_on_loopback,
+                              .encrypts_temporary_files = access.master_key.is_given()};
   if (!access.secret_file.empty()) {
     ASSIGN_OR_RETURN(credentials.keyring, load_keyring(access.secret_file, if_master));
   }
@@ -61,8 +64,21 @@ Result<io::Credentials> load_credentials(const Access& access) {
   return load(access, io::Principal::administrator);
 }
 
+Result<io::Credentials> load_credentials_with_master_key(const Access& access) {
+  ASSIGN_OR_RETURN(io::Credentials credentials, load_credentials(access));
+  ASSIGN_OR_RETURN(credentials.master_key, load_master_key(access.master_key));
+  return credentials;
+}
+
 Result<io::Credentials> load_node_credentials(const Access& access, io::Principal principal) {
   ASSIGN_OR_RETURN(io::Credentials credentials, load(access, principal));
+  if (principal == io::Principal::storage || principal == io::Principal::backup) {
+    ASSIGN_OR_RETURN(credentials.master_key, load_master_key(access.master_key));
+  }
+  if (!credentials.master_key &&
+      (principal == io::Principal::storage || principal == io::Principal::database))
+    credentials.master_key =
+        std::make_shared<io::MasterKeySource>(io::MasterKeys(), [] { return io::MasterKeys(); });
   if (!credentials.keyring || credentials.keyring->principal() == principal) return credentials;
   return error(Code::not_permitted, "{0} holds {1} credentials, but a {2} node needs {2}.key",
                access.secret_file, io::name_of(credentials.keyring->principal()), io::name_of(principal));
@@ -89,14 +105,17 @@ std::string role_file(const std::string& directory, io::Principal principal) {
   return fmt::format("{}/{}.key", directory, io::name_of(principal));
 }
 
-Result<std::string> read_secret(const std::string& path) {
+Status check_is_private(const std::string& path) {
   namespace fs = std::filesystem;
+  std::error_code unknown;
+  if ((fs::status(path, unknown).permissions() & fs::perms::others_read) == fs::perms::none) return {};
+  return error(Code::invalid_argument, "everyone may read {0}; run `chmod o-r {0}`", path);
+}
+
+Result<std::string> read_secret(const std::string& path) {
   std::ifstream file(path);
   if (!file) return error(Code::invalid_argument, "cannot read {}: {}", path, std::strerror(errno));
-  std::error_code unknown;
-  if ((fs::status(path, unknown).permissions() & fs::perms::others_read) != fs::perms::none) {
-    return error(Code::invalid_argument, "everyone may read {0}; run `chmod o-r {0}`", path);
-  }
+  RETURN_IF_ERROR(check_is_private(path));
   std::string secret;
   if (!std::getline(file, secret) || secret.empty()) {
     return error(Code::invalid_argument, "{} is empty", path);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cli/node/master_key.h"
 #include "io/credentials.h"
 #include "io/disk.h"
 #include "io/network.h"
@@ -24,10 +25,13 @@ struct Access {
   io::TlsFiles tls;
   // See io::Credentials, and journal/roles-and-encryption.md.
   bool encrypts_on_loopback = false;
+  MasterKeyFlags master_key;  // Only those read it that store or read rows.
 };
 
 // For an operator's command. It acts in the role of its file, and the nodes decide what that may do.
 Result<io::Credentials> load_credentials(const Access& access);
+// The same with the master key, for a command that reads or writes stored data itself.
+Result<io::Credentials> load_credentials_with_master_key(const Access& access);
 // For a node, which refuses the file of another role. Given the master secret, it keeps only its own keys.
 Result<io::Credentials> load_node_credentials(const Access& access, io::Principal principal);
 
@@ -35,6 +39,8 @@ Result<io::Credentials> load_node_credentials(const Access& access, io::Principa
 Status write_role_files(io::Disk& disk, const std::string& master_secret_file, const std::string& directory);
 std::string role_file(const std::string& directory, io::Principal principal);
 
+// Fails if everyone may read the file.
+Status check_is_private(const std::string& path);
 // The file's first line. It refuses a file that everyone may read.
 Result<std::string> read_secret(const std::string& path);
 // The same, but the line may end in CRLF, and follow a byte order mark. It refuses one that begins or ends

@@ -1,6 +1,7 @@
 // The life of a node's process, from its settings to its signal.
 //   SIGTERM stops it cleanly; a primary first hands over to a standby, and a gateway drains. SIGINT skips both.
 //   A memory node that keeps its pages does not hand them over at SIGTERM. At SIGQUIT it does, and frees them.
+//   `spillway upgrade` has it run another program in the same process (program_files.h).
 //   For drills, SIGUSR1 pauses a storage node's flusher and SIGUSR2 lets it go on.
 #pragma once
 
@@ -36,15 +37,26 @@ struct NodeProcess {
   // a kill, until somebody frees it. Turn it on where that is seen to, as the systemd unit and `spillway down`
   // do (journal/kept-pages.md).
   bool keeps_memory = false;
+  std::string program_directory;  // See ProgramDirectory. By default it is in `directory`.
+  std::string pid_file;
+  bool only_checks = false;
+
+  bool is_backup_server() const { return self.kind == cluster::NodeKind::backup; }
+  // Storage nodes may add files to a backup server's directory, so no program or record of a version lies there.
+  std::string private_directory() const { return is_backup_server() ? "" : directory; }
 };
 
 using StartRole =
     std::function<Result<std::unique_ptr<cluster::Role>>(io::Environment&, const cluster::NodeSettings&)>;
 
-Status run_node(const NodeProcess& process, const StartRole& start_role);
+// It must change nothing, since another process may be running the node.
+using CheckDirectory = std::function<Status(io::Environment&)>;
+
+Status run_node(const NodeProcess& process, const StartRole& start_role,
+                const CheckDirectory& check_directory = {});
 
 // It is no member of the cluster: it needs no etcd, and `status` does not list it.
-Status run_backup_server(const NodeProcess& process);
+Status run_backup_server(NodeProcess process);
 
 // What a memory node of that name has kept on this machine, if anything.
 Status free_kept_memory(ClusterId cluster, std::string_view node_name);

@@ -10,6 +10,8 @@
 
 namespace spillway::cli {
 
+bool runs_under_systemd() { return std::getenv("NOTIFY_SOCKET") != nullptr; }
+
 // The protocol is one datagram (sd_notify(3)), which is not worth libsystemd and the libraries that it needs.
 void tell_systemd_of_start() {
   const char* const path = std::getenv("NOTIFY_SOCKET");

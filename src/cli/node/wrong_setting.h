@@ -21,4 +21,11 @@ Value or_wrong_setting(Result<Value> result) {
   return *std::move(result);
 }
 
+// What is only unavailable, such as a key service, may be back at the next try.
+template <typename Value>
+Result<Value> or_wrong_setting_unless_unavailable(Result<Value> result) {
+  if (!result.status().is(Code::unavailable)) or_wrong_setting(result.status());
+  return result;
+}
+
 }  // namespace spillway::cli

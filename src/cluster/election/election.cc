@@ -93,7 +93,7 @@ Status Election::poll_until_turn(const std::function<Candidate::Rank()>& rank) {
 bool Election::wins_turn(Candidate& candidate, log::Tenancy tenancy, Candidate::Rank rank) {
   const std::optional<Claim> claim = watcher_.claim();
   Candidate::Decision decision = candidate.decide({io::now(), tenancy, claim, rank});
-  if (handovers_under_way_ > 0) return false;
+  if (handovers_under_way_ > 0 || io::now() < held_back_until_) return false;
   if (claim && decision == Candidate::Decision::claim) {
     if (candidate.needs_no_turn(rank)) {
       Result<bool> won = true;

@@ -36,6 +36,9 @@ class Election {
   // Ends that wait at once, for a planned switchover.
   void appoint() { appointed_.wake(); }
 
+  // Until then only an appointment ends it.
+  void hold_back_until(io::Deadline end) { held_back_until_ = end; }
+
   // For a primary that is about to hand over. Neither it nor, if etcd answers, another standby takes the log
   // for some seconds, or until the group is cancelled. A far successor needs over a second to reach the
   // keepers.
@@ -86,6 +89,7 @@ class Election {
   Status last_poll_;
   std::optional<ChangeOfRole> change_;  // Since the last poll.
   size_t handovers_under_way_ = 0;
+  io::Deadline held_back_until_;
   bool believes_any_keepers_ = false;
   std::string obstacle_;  // Why the last takeover failed, unless somebody has led since.
 };

@@ -11,42 +11,61 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "cluster/election/processor_watch.h"
 #include "cluster/json.h"
 #include "io/tasks/clock.h"
 
 namespace spillway::cluster {
+
+// One whose clients have lately worked on the primary, and do so no longer.
+struct SilentMachine {
+  std::string host;
+  double idle_s = 0;
+  uint64_t sessions = 0;  // Those that worked before it fell silent.
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SilentMachine, host, idle_s, sessions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessorShares, mean, least)
 
 // How well a database node serves, or would.
 struct Condition {
   bool reaches_pages = true;  // Of a primary. A standby shows that by its Fitness.
   double idle_s = 0;          // Of a primary that may be cut off from its clients: since it last had one.
   bool has_stranded_callers = false;  // Of a standby: some have proved themselves to it in that time.
-  double processor_share = 1;         // By a trial, if it has held one.
-  bool is_warm = false;               // Of a standby.
-  uint64_t pool_pages = 0;            // On those of its memory nodes that answer.
+  std::vector<SilentMachine> silent_machines;  // Of a primary whose standby has callers.
+  uint64_t heard_sessions = 0;                 // Of that primary: those of all other machines.
+  uint64_t stranded_sessions =
+      0;                      // Of a standby: those of the silent machines that have proved themselves to it.
+  ProcessorShares processor;  // By a trial, if it has held one.
+  bool is_warm = false;       // Of a standby.
+  uint64_t pool_pages = 0;    // On those of its memory nodes that answer.
   uint64_t missing_pool_pages = 0;
   double typical_loss = 0;  // See LossMeter.
   double mean_loss = 0;
   bool resends_early = true;
 
   bool is_deserted() const;
-  bool crawls() const;
+  bool has_lost_most_clients() const;
+  bool crawls() const { return processor.crawls(); }
   // Clearly over half, so that one of two nodes does not count by chance.
   bool lacks_pool() const { return 2 * missing_pool_pages > 3 * pool_pages; }
   bool loses_packets() const;
   // Otherwise no standby can be far better.
   bool is_impaired() const {
-    return !reaches_pages || is_deserted() || crawls() || lacks_pool() || loses_packets();
+    return !reaches_pages || is_deserted() || has_lost_most_clients() || crawls() || lacks_pool() ||
+           loses_packets();
   }
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Condition, reaches_pages, idle_s, has_stranded_callers,
-                                                processor_share, is_warm, pool_pages, missing_pool_pages,
-                                                typical_loss, mean_loss, resends_early)
+                                                silent_machines, heard_sessions, stranded_sessions, processor,
+                                                is_warm, pool_pages, missing_pool_pages, typical_loss,
+                                                mean_loss, resends_early)
 
 // In the order of their weight.
-enum class Grounds : uint8_t { pages, clients, processor, pool, links };
+enum class Grounds : uint8_t { pages, clients, most_clients, processor, pool, links };
 
 // HP1, for a standby that is fit to lead.
 std::optional<Grounds> find_grounds(const Condition& primary, const Condition& standby);

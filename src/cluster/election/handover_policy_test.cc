@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using Verdict = HandoverPolicy::Verdict;
 
-constexpr Condition sound{.is_warm = true, .pool_pages = 1000};
+const Condition sound{.is_warm = true, .pool_pages = 1000};
 
 template <typename Value>
 Condition but(Value Condition::* field, std::type_identity_t<Value> value, Condition condition = sound) {
@@ -18,7 +18,7 @@ Condition but(Value Condition::* field, std::type_identity_t<Value> value, Condi
   return condition;
 }
 
-Condition with_share(double share) { return but(&Condition::processor_share, share); }
+Condition with_share(double share) { return but(&Condition::processor, {share, share}); }
 Condition with_loss(double loss) {
   return but(&Condition::typical_loss, loss, but(&Condition::mean_loss, loss));
 }
@@ -31,6 +31,12 @@ TEST(Grounds, APrimaryThatCrawlsStaysBesideAStandbyThatIsSlowToo) {
   EXPECT_EQ(find_grounds(with_share(0.24), with_share(0.6)), std::nullopt);
   EXPECT_EQ(find_grounds(with_share(0.05), but(&Condition::is_warm, false, with_share(0.4))),
             Grounds::processor);
+}
+
+TEST(Grounds, AStarvedWorkerIsComparedWithTheStandbysSlowest) {
+  const Condition primary = but(&Condition::processor, {.mean = 0.3, .least = 0.12});
+  EXPECT_EQ(find_grounds(primary, but(&Condition::processor, {.mean = 0.4, .least = 0.2})), std::nullopt);
+  EXPECT_EQ(find_grounds(primary, with_share(0.4)), Grounds::processor);
 }
 
 TEST(Grounds, ALostPoolTakesAWarmStandbyWithFarMorePages) {
@@ -55,13 +61,27 @@ TEST(Grounds, CallersCountOnlyWhileThePrimaryHasNone) {
   EXPECT_EQ(find_grounds(but(&Condition::idle_s, 2), called), Grounds::clients);
 }
 
+TEST(Grounds, MachinesThatHaveFallenSilentCountOnlyIfTheyCallTheStandbyAndHadMostSessions) {
+  const auto hearing = [](uint64_t sessions) {
+    return but(&Condition::heard_sessions, sessions,
+               but(&Condition::silent_machines, {{"a", 2, 60}, {"b", 2, 30}}));
+  };
+  const auto called_by = [](uint64_t sessions) { return but(&Condition::stranded_sessions, sessions); };
+  EXPECT_TRUE(hearing(20).is_impaired());
+  EXPECT_EQ(find_grounds(hearing(20), called_by(60)), Grounds::most_clients);
+  EXPECT_EQ(find_grounds(hearing(20), called_by(30)), std::nullopt);
+  EXPECT_EQ(find_grounds(hearing(0), called_by(0)), std::nullopt);
+  EXPECT_FALSE(hearing(45).is_impaired());
+  EXPECT_EQ(find_grounds(hearing(45), called_by(90)), std::nullopt);
+}
+
 TEST(Grounds, NoTwoNodesEachOutdoTheOther) {
   std::vector<Condition> conditions;
   for (const double share : {0.05, 0.2, 0.3, 1.0}) {
     for (const uint64_t pages : {0, 300, 600, 1000}) {
       for (const double loss : {0.0, 0.01, 0.03, 0.2}) {
         Condition& condition = conditions.emplace_back(with_pool(pages));
-        condition.processor_share = share;
+        condition.processor = {share, share};
         condition.typical_loss = condition.mean_loss = loss;
       }
     }

@@ -13,6 +13,7 @@
 #include "spillway/database.h"
 #include "sql/activity/findings.h"
 #include "sql/feed/slot_outlook.h"
+#include "sql/feed/subscription_outlook.h"
 
 namespace spillway {
 
@@ -31,6 +32,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LockFindings, blockers, waiters,
                                                 oldest_transaction_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SlotOutlook, name, is_lost, is_active, backlog_bytes,
                                                 seconds_left)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SubscriptionOutlook, name, state, tables, copied_tables,
+                                                copied_rows, position, lag_s)
 
 }  // namespace spillway::sql
 
@@ -116,12 +119,15 @@ struct NodeStatus {
   std::string trouble;             // What keeps it from its work although it runs, and what to look at.
   bool is_abridged = false;        // Names were left out, which only a channel gives.
   std::string version;
+  std::string former_version;  // To which it can go back, until this one is finalized.
   int pid = 0;
   uint64_t uptime_s = 0;
   uint64_t resident_bytes = 0;
   uint64_t held_bytes = 0;       // Of pages, on a memory or storage node.
   int64_t free_disk_bytes = -1;  // Of a storage node, once it has measured that.
   uint64_t clients = 0;          // Of a gateway.
+  bool is_encrypted = false;     // Its log and pages, or the temporary files of a database node.
+  std::string master_key;        // The id of the one that a storage node has.
 
   std::vector<std::string> removed_nodes;  // Of a database node. They may still run, and be listed in etcd.
   size_t roster_size = 0;                  // Of a database node, too: how many nodes it knows, but for those.
@@ -139,11 +145,13 @@ struct NodeStatus {
   std::string handover;  // Why its predecessor gave it the lead, if that did so by itself.
   Capacity capacity;
   std::vector<sql::SlotOutlook> slots;
+  std::vector<sql::SubscriptionOutlook> subscriptions;
   uint64_t outlined_pages = 0;
   uint64_t verified_pages = 0;
   std::vector<LogLink> log_links;
   std::vector<StoreLink> store_links;  // Empty while each storage node holds every page.
-  std::vector<Order> orders;           // Those that are outstanding.
+  std::vector<io::Address> archive_servers;
+  std::vector<Order> orders;  // Those that are outstanding.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state, recollection, trouble,
@@ -151,7 +159,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 counters, commit_p99_ms, outlined_pages, verified_pages,
                                                 memory_links, log_links, store_links, removed_nodes,
                                                 roster_size, orders, locks, forgotten_nodes, free_disk_bytes,
-                                                capacity, is_warm, backlog, is_abridged, clients, slots,
-                                                handover)
+                                                capacity, is_warm, backlog, is_abridged, clients,
+                                                is_encrypted, master_key, slots, subscriptions, handover,
+                                                former_version, archive_servers)
 
 }  // namespace spillway::cluster

@@ -55,7 +55,9 @@ std::optional<uint64_t> room_for_data(const std::vector<Finding>& nodes,
 }
 
 Outlook::Outlook(const Survey& survey)
-    : capacity(survey.primary()->status.capacity), slots(survey.primary()->status.slots) {
+    : capacity(survey.primary()->status.capacity),
+      slots(survey.primary()->status.slots),
+      subscriptions(survey.primary()->status.subscriptions) {
   const auto growth = static_cast<double>(capacity.growth_bytes_a_day);
   const auto data_bytes = static_cast<double>(survey.primary()->status.counters.data_bytes);
   if (growth <= 0 || data_bytes == 0) return;
@@ -116,6 +118,22 @@ std::vector<std::string> Outlook::describe_slots() const {
   return sentences;
 }
 
+std::vector<std::string> Outlook::describe_subscriptions() const {
+  std::vector<std::string> sentences;
+  for (const sql::SubscriptionOutlook& each : subscriptions) {
+    std::string& text =
+        sentences.emplace_back(fmt::format("{} is {}", each.name.empty() ? "one" : each.name, each.state));
+    if (each.copied_tables < each.tables) {
+      text += fmt::format("; it has {} of {} tables, and has read {} rows", each.copied_tables, each.tables,
+                          each.copied_rows);
+    } else if (each.state == "streaming") {
+      text += fmt::format("; it has applied all up to {}, {:.1f} s after the publisher", each.position,
+                          each.lag_s);
+    }
+  }
+  return sentences;
+}
+
 Json Outlook::to_json() const {
   Json json = capacity;
   json["memory_full_in_s"] = memory_full_in_s ? Json(*memory_full_in_s) : Json();
@@ -124,6 +142,8 @@ Json Outlook::to_json() const {
   json["growth"] = describe_growth();
   json["slots"] = slots;
   json["slot_sentences"] = describe_slots();
+  json["subscriptions"] = subscriptions;
+  json["subscription_sentences"] = describe_subscriptions();
   return json;
 }
 

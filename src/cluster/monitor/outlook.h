@@ -40,10 +40,12 @@ struct Outlook {
   std::string describe_hot_set() const;
   std::string describe_growth() const;
   std::vector<std::string> describe_slots() const;
+  std::vector<std::string> describe_subscriptions() const;
   Json to_json() const;
 
   Capacity capacity;
   std::vector<sql::SlotOutlook> slots;
+  std::vector<sql::SubscriptionOutlook> subscriptions;
   // Nothing unless the data grows. Zero if it is too large already.
   std::optional<uint64_t> memory_full_in_s;
   std::optional<uint64_t> disk_full_in_s;

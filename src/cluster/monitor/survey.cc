@@ -385,6 +385,8 @@ Json describe(const Survey& survey) {
     if (node.record.kind == NodeKind::database || node.record.kind == NodeKind::gateway)
       nodes.back()["client_address"] = node.record.address_for_clients();
     if (node.record.kind == NodeKind::gateway) nodes.back()["clients"] = node.status.clients;
+    if (node.tells_of_its_disk()) nodes.back()["encrypted"] = node.status.is_encrypted;
+    if (!node.status.master_key.empty()) nodes.back()["master_key"] = node.status.master_key;
     if (node.record.kind == NodeKind::database) {
       if (node.record.readers.port != 0)
         nodes.back()["read_address"] = node.record.reachable(node.record.readers);
@@ -401,6 +403,7 @@ Json describe(const Survey& survey) {
           {"nodes", nodes},
           {"counters", primary.counters},
           {"outlook", survey.primary() != nullptr ? Outlook(survey).to_json() : Json()},
+          {"former_version", primary.former_version},
           {"epoch", primary.epoch},
           {"handover", primary.handover},
           {"commit_p99_ms", primary.commit_p99_ms}};

@@ -18,6 +18,10 @@ struct Finding {
 
   std::string role() const;
   bool is_well() const { return status.state == NodeState::up && status.trouble.empty(); }
+  bool tells_of_its_disk() const {
+    return status.state != NodeState::down &&
+           (record.kind == NodeKind::storage || record.kind == NodeKind::database);
+  }
 };
 
 enum class ClusterHealth : uint8_t { not_serving, degraded, healthy };

@@ -34,6 +34,7 @@ enum class ControlKind : uint8_t {
   configure,      // To the primary: change the cluster's settings, if any are given, and show them.
   trust_indexes,  // To the primary.
   find_verifier,  // To the primary, from a standby: of `user`'s password.
+  rotate_key,     // To a storage node: see key_rotation.h.
 };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
@@ -53,7 +54,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ControlKind, {{ControlKind::unknown, "unknown"},
                                            {ControlKind::brief, "brief"},
                                            {ControlKind::configure, "configure"},
                                            {ControlKind::trust_indexes, "trust-indexes"},
-                                           {ControlKind::find_verifier, "find-verifier"}})
+                                           {ControlKind::find_verifier, "find-verifier"},
+                                           {ControlKind::rotate_key, "rotate-key"}})
 
 // What a standby says when it asks for a briefing.
 struct StandbyReport {
@@ -79,6 +81,7 @@ struct ControlRequest {
   uint64_t page = 0;
   std::string table;
   sql::Consent consent = sql::Consent::none;
+  bool is_proof_waived = false;
   uint64_t log_limit_bytes = 0;
   std::string archive;
   bool stops_archive = false;
@@ -87,11 +90,13 @@ struct ControlRequest {
   std::string reason;    // For which the primary hands over by itself,
   unsigned penalty = 0;  // and what its HandoverPolicy passes on.
   std::string user;
+  std::string master_key;  // Its id.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControlRequest, kind, successor, order, removed, page, table,
-                                                consent, log_limit_bytes, archive, stops_archive, standby,
-                                                condition, reason, penalty, user)
+                                                consent, is_proof_waived, log_limit_bytes, archive,
+                                                stops_archive, standby, condition, reason, penalty, user,
+                                                master_key)
 
 // Succeeds only if the node is running, not merely listening.
 Result<std::unique_ptr<io::Channel>> open_control(io::Environment& environment, ClusterId cluster,

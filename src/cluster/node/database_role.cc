@@ -6,6 +6,7 @@
 #include "cluster/election/fitness.h"
 #include "cluster/monitor/outlook.h"
 #include "cluster/monitor/survey.h"
+#include "cluster/node/client_reach.h"
 #include "cluster/node/control.h"
 #include "cluster/node/handover_guard.h"
 #include "cluster/node/primary.h"
@@ -14,9 +15,11 @@
 #include "cluster/witnesses/seals_upgrade.h"
 #include "io/channel/channel_server.h"
 #include "io/one_time_flag.h"
+#include "io/tasks/priority.h"
 #include "io/tasks/signal.h"
 #include "pgwire/server.h"
 #include "sql/activity/monitor.h"
+#include "sql/activity/registry.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
@@ -37,6 +40,13 @@ constexpr size_t memory_for_strangers_bytes = 8 * MiB;
 constexpr std::string_view adoption_flag = "adopt-users";
 // The operator has vouched for the rows as they are now, and not as a standby may find them in a month.
 constexpr io::Duration time_to_adopt_users = 10min;
+
+// After a switch to another program. The primary goes on after the first, without the nodes that are late.
+constexpr io::Duration patience_with_other_switches = 1500ms;
+constexpr io::Duration time_for_the_primary_to_return = 3s;
+constexpr io::Duration time_to_forward_the_last_redo = 200ms;
+constexpr io::Duration life_of_carried_pages = 5min;
+constexpr std::string_view state_of_a_leader = "leads";
 
 class DatabaseRole final : public Role {
  public:
@@ -78,6 +88,12 @@ class DatabaseRole final : public Role {
       primary_->run_while_leading([&] { answer_barriers(channel, ++barrier_channels_, engine); });
     });
     clients_->serve_gateways(*control_);
+    if (node.bequest.follows_a_switch) {
+      is_to_lead_ = node.bequest.state == state_of_a_leader;
+      if (is_to_lead_) awaits_others_until_ = io::after(patience_with_other_switches);
+      election_.hold_back_until(io::after(time_for_the_primary_to_return));
+    }
+    if (node.bequest.memory) carry(node.bequest.memory);
     tasks_.spawn([this] { serve_terms(); }, io::StackSize::large);
     if (settings.adopts_users) tasks_.spawn([this] { await_word_to_adopt_users(); });
     tasks_.spawn([this] { watch_for_returns(); }, io::StackSize::large);
@@ -131,10 +147,56 @@ class DatabaseRole final : public Role {
     spdlog::info("{}", outcome.ok() ? *outcome : outcome.status().message());
   }
 
+  void get_ready_to_switch(io::Deadline) override {
+    if (!primary_) return;
+    Database& database = primary_->database();
+    primary_->run_while_leading([&] {
+      const auto pages = txn::DatabaseParts::pool_of(database).pack_carried_pages(
+          txn::DatabaseParts::lineage_of(database).current());
+      if (pages.ok()) carry(*pages);
+    });
+  }
+
+  bool step_aside() override {
+    election_.hold_back_until(io::no_deadline);  // Unbounded: this program is about to end.
+    is_stepping_aside_ = true;
+    if (!primary_) return is_to_lead_;
+    is_to_lead_ = true;
+    clients_->drain_gateways();
+    if (term_ != nullptr) term_->cancel();
+    wait_until([this] { return term_ == nullptr; }).ignore();  // Then it is as if it had crashed.
+    return true;
+  }
+
+  std::shared_ptr<memory::Segment> memory_to_bequeath() const override { return carried_; }
+  std::string bequeath() override { return std::string(is_to_lead_ ? state_of_a_leader : ""); }
+  bool awaits_others() const override { return io::now() < awaits_others_until_; }
+  void note_others_have_switched() override {
+    awaits_others_until_ = {};
+    changed_.notify();
+  }
+
  private:
+  // Those that are never asked for must not take memory for good.
+  void carry(const std::shared_ptr<memory::Segment>& pages) {
+    if (carried_) carried_->release(0, carried_->size());
+    carried_ = pages;
+    tasks_.spawn([pages] {
+      if (io::sleep_for(life_of_carried_pages).ok()) pages->release(0, pages->size());
+    });
+  }
+
+  Status await_turn() {
+    if (is_to_lead_) changed_.wait_until(awaits_others_until_, [this] { return !awaits_others(); }).ignore();
+    if (!is_to_lead_ && !is_stepping_aside_) RETURN_IF_ERROR(follow_until_turn());
+    return is_stepping_aside_ || io::is_cancelled() ? Status(Code::cancelled, "it is stopping") : Status();
+  }
+
   void serve_terms() {
-    while (follow_until_turn().ok()) {
-      if (const Status status = take_over(); !status.ok()) {
+    while (await_turn().ok()) {
+      const Status status = take_over();
+      if (!is_stepping_aside_) is_to_lead_ = false;
+      if (!status.ok()) {
         spdlog::warn("could not take over, and will try again: {}", status);
         election_.note_failed_takeover(status);
         continue;
@@ -214,6 +276,8 @@ class DatabaseRole final : public Role {
         clients.level("client_connections") > 0 && idle_time < time_for_clients_to_give_up;
     if (has_just_fallen_silent || primary_->briefer().has_standby_with_callers())
       condition.idle_s = io::to_seconds(idle_time);
+    if (primary_->briefer().has_standby_with_callers())
+      add_client_machines(condition, primary_->engine().sessions().machines());
     return condition;
   }
 
@@ -223,6 +287,7 @@ class DatabaseRole final : public Role {
         std::chrono::duration_cast<io::Duration>(std::chrono::duration<double>(primary.idle_s));
     own.has_stranded_callers =
         primary.is_deserted() && callers_->note_deserted_primary(standby_.primary_address(), idle_time);
+    own.stranded_sessions = count_stranded_sessions(primary, standby_.primary_address(), *callers_);
     return guard_.stand_trial(own, primary);
   }
 
@@ -263,9 +328,9 @@ class DatabaseRole final : public Role {
                              .database_nodes = database_nodes(),
                              .former_seals = former_seals_,
                              .trusts_all_rows = adopts_users};
-    ASSIGN_OR_RETURN(primary_,
-                     Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
-                                   std::move(witnesses), standby_.follower(), start + take_over_time_limit));
+    ASSIGN_OR_RETURN(primary_, Primary::open(environment_, options, settings_.limits,
+                                             settings_.temporary_file_bytes, std::move(witnesses),
+                                             standby_.follower(), carried_, start + take_over_time_limit));
     if (adopts_users) adopts_until_ = {};
     standby_.reset();
     election_.remember_keepers(primary_->database()).ignore();  // If it fails, so does the next in lead().
@@ -340,17 +405,24 @@ class DatabaseRole final : public Role {
   // The log goes first. A session that is slow to end would otherwise leave the cluster with no primary:
   // this node takes no clients any more, and its heartbeats keep the standbys from taking over.
   void stand_by(io::TaskGroup& embedded) {
-    const std::unique_ptr<Primary> closing = std::move(primary_);
+    std::unique_ptr<Primary> closing = std::move(primary_);
     election_.note_stepping_down();
     guard_.note_standing_by();
     watcher_.advertise("", Epoch{});
     embedded.cancel();
+    io::set_hurried(true);  // As in step_down_for().
     clients_->stand_by([&] {
       closing->database().resign();
+      if (is_stepping_aside_)
+        txn::DatabaseParts::pool_of(closing->database())
+            .flush(io::after(time_to_forward_the_last_redo))
+            .ignore();
       term_ = nullptr;
       changed_.notify();
+      io::set_hurried(false);
     });
     embedded.join();
+    if (is_stepping_aside_) resigned_ = std::move(closing);  // Freeing its cache would lengthen the pause.
   }
 
   Result<std::string> carry_out(const ControlRequest& request) {
@@ -388,8 +460,7 @@ class DatabaseRole final : public Role {
     std::string objections;
     for (const NodeRecord& node : standbys_in(roster)) {
       if (!successor.empty() && node.name != successor) continue;
-      const Result<std::unique_ptr<io::Channel>> channel =
-          open_control(environment_, node_.cluster, node.address);
+      const Result<std::unique_ptr<io::Channel>> channel = open_control_beside_clients(node);
       if (!channel.ok()) continue;
       if (const Status fit = probe(node); !fit.ok()) {
         objections += fmt::format("; {} could not lead: {}", node.name, fit.message());
@@ -402,12 +473,27 @@ class DatabaseRole final : public Role {
                  successor.empty() ? "" : " named " + successor);
   }
 
+  // A channel writes on the worker that has opened it, and the reserved one has no clients.
+  Result<std::unique_ptr<io::Channel>> open_control_beside_clients(const NodeRecord& node) {
+    Result<std::unique_ptr<io::Channel>> channel = Status(Code::cancelled, "cancelled");
+    io::TaskGroup opening(environment_);
+    opening.spawn_on(
+        io::reserved_worker_index, [&] { channel = open_control(environment_, node_.cluster, node.address); },
+        io::StackSize::large);
+    opening.join();
+    return channel;
+  }
+
   Result<std::string> step_down_for(const NodeRecord& successor, io::Channel& channel) {
     clients_->drain_gateways();
     io::TaskGroup standing_back(environment_);
     election_.stand_back_for(successor.name, standing_back);
+    // All sessions end now, and the word to the successor must not queue behind the freeing of thousands.
+    io::set_hurried(true);
     if (term_ != nullptr) term_->cancel();
-    RETURN_IF_ERROR(wait_until([this] { return term_ == nullptr; }));
+    const Status ended = wait_until([this] { return term_ == nullptr; });
+    io::set_hurried(false);
+    RETURN_IF_ERROR(ended);
     return send_request(channel, {.kind = ControlKind::take_over}, io::after(take_over_time_limit));
   }
 
@@ -440,6 +526,11 @@ class DatabaseRole final : public Role {
   Standby standby_;
   Fitness fitness_;
   std::unique_ptr<Primary> primary_;
+  std::unique_ptr<Primary> resigned_;
+  std::shared_ptr<memory::Segment> carried_;  // See pool/misses/carried_pages.h.
+  bool is_stepping_aside_ = false;
+  bool is_to_lead_ = false;  // Across a switch.
+  io::Deadline awaits_others_until_;
   io::TaskGroup* term_ = nullptr;  // From when it leads until it has given the log back.
   uint64_t takeovers_ = 0;
   uint64_t barrier_channels_ = 0;
@@ -475,10 +566,14 @@ Result<std::unique_ptr<ReadPort>> open_read_port(io::Environment& environment, c
 
 }  // namespace
 
+Status check_database_directory(io::Disk& disk, const std::string& directory) {
+  return Watcher::check_format(disk, directory + "/roster.json");
+}
+
 Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, const NodeSettings& node,
                                                   const DatabaseSettings& settings) {
   RETURN_IF_ERROR(environment.disk().create_directories(settings.directory));
-  RETURN_IF_ERROR(Watcher::check_format(environment.disk(), settings.directory + "/roster.json"));
+  RETURN_IF_ERROR(check_database_directory(environment.disk(), settings.directory));
   ASSIGN_OR_RETURN(auto control, io::ChannelServer::listen(environment, node.self.address, node.cluster,
                                                            memory_for_strangers_bytes));
   pgwire::ServerOptions options = with_decoy_secret(settings.clients, environment.credentials());

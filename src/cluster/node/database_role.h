@@ -38,6 +38,9 @@ struct DatabaseSettings {
   std::function<double()> simulated_processor_share;  // See ProcessorWatch.
 };
 
+// Whether this program can start there. It changes nothing.
+Status check_database_directory(io::Disk& disk, const std::string& directory);
+
 Result<std::unique_ptr<Role>> start_database_role(io::Environment& environment, const NodeSettings& node,
                                                   const DatabaseSettings& settings);
 

@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/release.h"
 #include "cluster/monitor/prometheus.h"
 #include "cluster/monitor/survey.h"
-#include "cluster/node/version.h"
 #include "io/certificate_expiry.h"
+#include "io/cluster_encryption.h"
 
 namespace spillway::cluster {
 namespace {
@@ -33,22 +34,24 @@ HttpResponse json_response(const Json& json) {
 // one may show a value.
 NodeStatus for_strangers(NodeStatus status) {
   const size_t first_name = status.trouble.find('"');
-  status.is_abridged =
-      first_name != std::string::npos || !status.locks.blockers.empty() || !status.slots.empty();
+  status.is_abridged = first_name != std::string::npos || !status.locks.blockers.empty() ||
+                       !status.slots.empty() || !status.subscriptions.empty();
   if (first_name != std::string::npos) status.trouble.erase(first_name).append("... (see `spillway status`)");
   sql::hide_names(status.locks);
   for (sql::SlotOutlook& slot : status.slots) slot.name.clear();
+  for (sql::SubscriptionOutlook& subscription : status.subscriptions) subscription.name.clear();
   return status;
 }
 
 }  // namespace
 
 Presence::Presence(io::Environment& environment, const NodeSettings& settings, const Role& role,
-                   std::unique_ptr<io::Listener> listener)
+                   std::unique_ptr<io::Listener> listener, const Upgrader* upgrader)
     : environment_(environment),
       cluster_(settings.cluster),
       self_(settings.self),
       role_(role),
+      upgrader_(upgrader),
       registry_(environment, settings.etcd, settings.cluster),
       last_backup_(environment, settings.etcd, settings.cluster),
       server_(environment, std::move(listener), [this](std::string_view path) { return answer(path); },
@@ -186,15 +189,24 @@ NodeStatus Presence::status() const {
   const auto add_trouble = [&](const std::string& more) {
     if (!more.empty()) status.trouble += (status.trouble.empty() ? "" : "; and it ") + more;
   };
+  if (upgrader_ != nullptr) add_trouble(upgrader_->trouble());
   add_trouble(environment_.network().trouble_with_names());
   if (is_refused_by_etcd_)
     add_trouble(
         "is refused by etcd, so no node can join; turn etcd's authentication off and its JSON gateway on");
   if (is_etcd_full_)
     add_trouble("finds etcd full, so no node can join; compact and defragment etcd, and disarm its alarm");
+  const io::ClusterEncryption* const encryption = io::cluster_encryption_of(environment_);
+  if (encryption != nullptr && encryption->is_barred())
+    status.trouble = io::why_barred;  // All else follows from it.
+  if (self_.kind == NodeKind::database) {
+    status.is_encrypted = environment_.credentials().encrypts_temporary_files ||
+                          (encryption != nullptr && encryption->has_encrypted_all_temporary_files());
+  }
   status.name = self_.name;
   status.cluster = cluster_;
-  status.version = version;
+  status.version = release();
+  status.former_version = upgrader_ != nullptr ? upgrader_->way_back().release : "";
   const io::ProcessFigures process = environment_.process();
   status.pid = process.id;
   status.uptime_s = static_cast<uint64_t>(io::to_seconds(io::now() - started_));
@@ -208,7 +220,7 @@ std::string Presence::metrics() const {
   const std::string kind = to_string(self_.kind);
   visitor.gauge("node_ready", "1 if the node is up, 0 while it catches up",
                 role_.status().state == NodeState::up, {{"node", self_.name}, {"kind", kind}});
-  visitor.gauge("node_info", "Always 1", 1, {{"version", version}});
+  visitor.gauge("node_info", "Always 1", 1, {{"version", release()}});
   visitor.gauge("node_uptime_seconds", "Since the process started", io::to_seconds(io::now() - started_));
   visitor.gauge("node_resident_bytes", "Memory that the process holds",
                 static_cast<double>(environment_.process().resident_bytes));

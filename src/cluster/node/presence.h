@@ -11,6 +11,7 @@
 
 #include "cluster/http/http.h"
 #include "cluster/node/role.h"
+#include "cluster/node/upgrader.h"
 #include "cluster/registry/last_backup.h"
 #include "cluster/registry/registry.h"
 #include "io/tasks/sync.h"
@@ -20,7 +21,7 @@ namespace spillway::cluster {
 class Presence {
  public:
   Presence(io::Environment& environment, const NodeSettings& settings, const Role& role,
-           std::unique_ptr<io::Listener> listener);
+           std::unique_ptr<io::Listener> listener, const Upgrader* upgrader = nullptr);
 
   // For a gateway that leaves for good. A successor of the same name puts its own record back.
   void withdraw();
@@ -35,11 +36,15 @@ class Presence {
   HttpResponse survey(std::vector<NodeRecord> nodes);
   NodeStatus status() const;
   std::string metrics() const;
+  std::string_view release() const {
+    return upgrader_ != nullptr ? std::string_view(upgrader_->running().release) : release_name;
+  }
 
   io::Environment& environment_;
   const ClusterId cluster_;
   NodeRecord self_;
   const Role& role_;
+  const Upgrader* const upgrader_;  // Null for a gateway.
   const io::Instant started_ = io::now();
   Registry registry_;
   LastBackup last_backup_;

@@ -4,12 +4,14 @@
 #include <utility>
 
 #include "base/units.h"
+#include "cluster/node/encryption_watch.h"
 #include "io/real/processor_times.h"
 #include "io/tasks/virtual_clock.h"
 #include "log/protocol/timing.h"
 #include "sql/activity/monitor.h"
 #include "sql/repair/repairs.h"
 #include "sql/users/accounts.h"
+#include "storage/common/location.h"
 #include "txn/api/database_parts.h"
 
 namespace spillway::cluster {
@@ -52,9 +54,11 @@ bool is_storage_saturated(const Histogram::Totals& miss_waits, const Histogram::
 Result<std::unique_ptr<Primary>> Primary::open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
                                                WitnessOptions witnesses, txn::Follower* follower,
+                                               std::shared_ptr<memory::Segment> carried,
                                                io::Deadline deadline) {
-  ASSIGN_OR_RETURN(std::unique_ptr<Database> database,
-                   txn::DatabaseParts::open(environment, options, limits, deadline, follower));
+  ASSIGN_OR_RETURN(
+      std::unique_ptr<Database> database,
+      txn::DatabaseParts::open(environment, options, limits, deadline, follower, std::move(carried)));
   ASSIGN_OR_RETURN(std::unique_ptr<sql::Engine> engine,
                    sql::Engine::open(environment, *database,
                                      {.temporary_directory = options.temporary_directory,
@@ -84,6 +88,8 @@ Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_pt
   tasks_.spawn([this] { sample_commits(); });
   tasks_.spawn([this] { engine_->repairs().upgrade().run(); }, io::StackSize::large);
   tasks_.spawn([this] { engine_->tend_change_feed(); }, io::StackSize::large);
+  tasks_.spawn([this] { subscriptions_.run(); });
+  tasks_.spawn([this, cluster] { watch_encryption(environment_, cluster, *database_); });
 }
 
 // The work belongs to a task of ours, so that it ends before the database does. The caller's frame
@@ -121,7 +127,7 @@ Result<std::string> Primary::execute(const ControlRequest& request) {
   if (request.kind == ControlKind::verify_rows) return engine_->repairs().check_rows();
   if (request.kind == ControlKind::trust_indexes) return engine_->repairs().upgrade().trust_indexes();
   if (request.kind == ControlKind::release_page)
-    return engine_->repairs().release_page(PageId{request.page}, request.consent);
+    return engine_->repairs().release_page(PageId{request.page}, request.consent, request.is_proof_waived);
   if (request.kind == ControlKind::repair_table)
     return engine_->repairs().repair_table(request.table, request.consent);
   if (request.kind == ControlKind::verify) {
@@ -157,6 +163,7 @@ NodeStatus Primary::status() const {
                      readings.level("reads_saved_by_a_memory_node_percent"), growth_.bytes_a_day(),
                      growth_.span_s()};
   status.slots = engine_->slot_outlooks();
+  status.subscriptions = subscriptions_.outlooks();
   status.outlined_pages = readings.level("outlined_pages_total");
   status.verified_pages = readings.level("verified_pages_total");
   const log::Membership keepers = database_->storage_membership();
@@ -177,6 +184,8 @@ NodeStatus Primary::status() const {
                                   store.unsound_shards, io::to_seconds(io::now() - store.heard_at)});
   }
   std::ranges::copy_if(orders_->orders(), std::back_inserter(status.orders), &Order::is_outstanding);
+  if (const auto archive = storage::Location::parse(settings_.settings().archive); archive.ok())
+    status.archive_servers = archive->servers;
   return status;
 }
 
@@ -195,6 +204,10 @@ void Primary::report(MetricsVisitor& visitor) const {
   }
   visitor.gauge("slot_backlog_bytes", "The most stored changes that any replication slot has yet to confirm",
                 static_cast<double>(largest_backlog_bytes));
+  const std::vector<sql::SubscriptionOutlook> subscriptions = subscriptions_.outlooks();
+  visitor.gauge(
+      "stopped_subscriptions", "Subscriptions that are enabled and cannot go on",
+      static_cast<double>(std::ranges::count(subscriptions, "stopped", &sql::SubscriptionOutlook::state)));
   visitor.gauge("lost_slots", "Replication slots that are lost and have not been dropped", lost_slots);
   visitor.gauge("slot_seconds_left",
                 "How long the first replication slot would last without its consumer, or -1",
@@ -218,6 +231,7 @@ std::string Primary::trouble(Readings& readings) const {
   if (io::now() < throttling_until_) return "slows commits: storage is not keeping up with the log";
   if (2 * recent_saturation_.count() > recent_saturation_.size())
     return "keeps transactions waiting: misses saturate storage; compare the hot set with remote memory";
+  if (std::string stopped = subscriptions_.trouble(); !stopped.empty()) return stopped;
   return settings_.trouble();
 }
 

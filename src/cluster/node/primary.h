@@ -20,6 +20,7 @@
 #include "cluster/witnesses/head_exchange.h"
 #include "spillway/database.h"
 #include "sql/session/engine.h"
+#include "sql/subscriptions/supervisor.h"
 #include "storage/settings/settings_coordinator.h"
 #include "txn/api/follower.h"
 #include "txn/common/limits.h"
@@ -39,6 +40,7 @@ class Primary {
   static Result<std::unique_ptr<Primary>> open(io::Environment& environment, const DatabaseOptions& options,
                                                const txn::Limits& limits, uint64_t temporary_file_bytes,
                                                WitnessOptions witnesses, txn::Follower* follower,
+                                               std::shared_ptr<memory::Segment> carried,
                                                io::Deadline deadline);
 
   Primary(io::Environment& environment, ClusterId cluster, std::unique_ptr<Database> database,
@@ -68,6 +70,7 @@ class Primary {
   io::Environment& environment_;
   const std::unique_ptr<Database> database_;
   const std::unique_ptr<sql::Engine> engine_;
+  const sql::SubscriptionSupervisor subscriptions_{*engine_};
   const std::unique_ptr<HeadExchange> heads_;
   const std::unique_ptr<OrderBook> orders_;
   storage::SettingsCoordinator settings_;

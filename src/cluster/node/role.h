@@ -11,8 +11,17 @@
 #include "cluster/registry/roster.h"
 #include "io/channel/channel_server.h"
 #include "io/environment.h"
+#include "memory/segment.h"
 
 namespace spillway::cluster {
+
+// What a role has from the one that it replaces in the same process, which may be of another release.
+struct Bequest {
+  bool follows_a_switch = false;
+  bool is_heir = false;  // That, or the last program has ended in its trial.
+  std::string state;
+  std::shared_ptr<memory::Segment> memory;  // Also after the last program has crashed in its trial.
+};
 
 // What every node is told.
 struct NodeSettings {
@@ -20,6 +29,7 @@ struct NodeSettings {
   std::vector<io::Address> etcd;
   NodeRecord self;
   std::string monitor_token;  // Empty if the monitoring port asks for none.
+  Bequest bequest;
 };
 
 class Role {
@@ -43,6 +53,18 @@ class Role {
 
   // Before a planned stop: passes on whatever another node can do instead.
   virtual void retire() {}
+
+  // ---- For a switch to another program, in this order (upgrader.h).
+  // While it still serves, and although the order may never come.
+  virtual void get_ready_to_switch(io::Deadline /*deadline*/) {}
+  // It leads no more from now on. True if it did, and its successor is to.
+  virtual bool step_aside() { return false; }
+  virtual std::shared_ptr<memory::Segment> memory_to_bequeath() const { return nullptr; }
+  // The last call. Nothing that the process does afterwards bears on the next program.
+  virtual std::string bequeath() { return ""; }
+  // Of the successor. It does not lead while other nodes are still switching, for a moment at most.
+  virtual bool awaits_others() const { return false; }
+  virtual void note_others_have_switched() {}
 
   // For drills: what a stalled disk does to a storage node.
   virtual void set_flusher_paused(bool /*paused*/) {}

@@ -5,7 +5,10 @@
 #include <atomic>
 
 #include "backup/node_hooks.h"
+#include "backup/server/backup_server.h"
+#include "base/fields.h"
 #include "base/readings.h"
+#include "cluster/node/key_rotation.h"
 #include "cluster/registry/registry.h"
 #include "cluster/witnesses/witness.h"
 #include "io/tasks/run_task.h"
@@ -19,8 +22,9 @@ constexpr io::Duration time_between_measurements = std::chrono::seconds(10);
 
 class MemoryRole final : public Role {
  public:
-  explicit MemoryRole(std::unique_ptr<memory::Node> node, std::string trouble = "")
-      : node_(std::move(node)), trouble_(std::move(trouble)) {}
+  MemoryRole(std::unique_ptr<memory::Node> node, std::shared_ptr<memory::Segment> segment,
+             std::string trouble = "")
+      : node_(std::move(node)), segment_(std::move(segment)), trouble_(std::move(trouble)) {}
 
   NodeStatus status() const override {
     return {.state = NodeState::up,
@@ -30,9 +34,11 @@ class MemoryRole final : public Role {
   void report(MetricsVisitor& visitor) const override { node_->report(visitor); }
   io::ChannelServer& server() const override { return node_->server(); }
   void retire() override { node_->hand_over(); }
+  std::shared_ptr<memory::Segment> memory_to_bequeath() const override { return segment_; }
 
  private:
   const std::unique_ptr<memory::Node> node_;
+  const std::shared_ptr<memory::Segment> segment_;  // Null unless it can be inherited.
   const std::string trouble_;
 };
 
@@ -40,6 +46,20 @@ memory::NodeOptions memory_options_for(const NodeSettings& settings) {
   return {.listen = settings.self.address,
           .cluster = settings.cluster,
           .capacity_bytes = settings.self.capacity_bytes};
+}
+
+// The last program's memory stays mapped, but takes no room any more.
+void give_up_inherited_pages(const NodeSettings& settings) {
+  if (settings.bequest.memory) settings.bequest.memory->release(0, settings.bequest.memory->size());
+}
+
+std::shared_ptr<memory::Segment> inherit_or_make_segment(const NodeSettings& settings, size_t bytes) {
+  if (settings.bequest.memory && settings.bequest.memory->size() == bytes) return settings.bequest.memory;
+  give_up_inherited_pages(settings);
+  const auto segment = memory::Segment::make_inheritable(bytes);
+  if (segment.ok()) return *segment;
+  spdlog::warn("this node will lose its pages in an upgrade: {}", segment.status());
+  return nullptr;
 }
 
 // A node votes as soon as it has the log. Whoever is about to stop another must know if it lacks pages.
@@ -68,15 +88,19 @@ class StorageRole final : public Role {
         keeps_log_(settings.self.keeps_log),
         registry_(environment, settings.etcd, settings.cluster),
         tasks_(environment) {
+    serve_key_rotation(environment, *node_);
     if (!settings.etcd.empty() && !settings.self.keeps_log) tasks_.spawn([this] { search_for_keepers(); });
     tasks_.spawn([this, &environment, directory] { measure_disk(environment.disk(), directory); });
   }
 
   NodeStatus status() const override {
+    const storage::Encryption encryption = node_->encryption();
     return {.state = node_->is_admitted() ? NodeState::up : NodeState::catching_up,
             .trouble = trouble_of(*node_),
             .held_bytes = Readings(*node_).level("store_file_bytes"),
-            .free_disk_bytes = free_disk_bytes_};
+            .free_disk_bytes = free_disk_bytes_,
+            .is_encrypted = encryption.covers_all,
+            .master_key = encryption.master_key};
   }
   void report(MetricsVisitor& visitor) const override {
     node_->report(visitor);
@@ -89,6 +113,12 @@ class StorageRole final : public Role {
   bool is_in_use() const override {
     const storage::StoreFigures store = node_->store_figures();
     return keeps_log_ || (store.has_caught_up && store.shards > 0);
+  }
+  void get_ready_to_switch(io::Deadline deadline) override { node_->shorten_replay(deadline); }
+  std::string bequeath() override {
+    tasks_.cancel_and_join();
+    const std::optional<log::KeeperBequest> bequest = storage::Node::bequeath(std::move(node_));
+    return bequest ? encode_fields(*bequest) : "";
   }
   void set_flusher_paused(bool paused) override {
     spdlog::warn("drill: the flusher {}", paused ? "is paused" : "goes on");
@@ -112,14 +142,36 @@ class StorageRole final : public Role {
   }
 
   const std::unique_ptr<storage::BackupHooks> hooks_;  // They outlive the node.
-  const std::unique_ptr<storage::Node> node_;
+  std::unique_ptr<storage::Node> node_;
   const bool keeps_log_;
   Registry registry_;
   std::atomic<int64_t> free_disk_bytes_ = -1;
   io::TaskGroup tasks_;
 };
 
+class BackupRole final : public Role {
+ public:
+  explicit BackupRole(std::unique_ptr<backup::BackupServer> server) : server_(std::move(server)) {}
+
+  NodeStatus status() const override { return {.state = NodeState::up}; }
+  void report(MetricsVisitor& /*visitor*/) const override {}
+  io::ChannelServer& server() const override { return server_->server(); }
+  std::string bequeath() override {
+    server_.reset();
+    return "";
+  }
+
+ private:
+  std::unique_ptr<backup::BackupServer> server_;
+};
+
 }  // namespace
+
+Result<std::unique_ptr<Role>> start_backup_role(io::Environment& environment, const NodeSettings& settings,
+                                                const std::string& directory) {
+  ASSIGN_OR_RETURN(auto server, backup::BackupServer::start(environment, settings.self.address, directory));
+  return std::make_unique<BackupRole>(std::move(server));
+}
 
 std::string trouble_of_store(const storage::StoreFigures& store) {
   if (store.quarantined_pages != 0) {
@@ -156,35 +208,43 @@ std::string trouble_of_store(const storage::StoreFigures& store) {
 }
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings) {
-  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node,
-                   memory::Node::start(environment, memory_options_for(settings)));
-  return std::make_unique<MemoryRole>(std::move(node));
+  std::shared_ptr<memory::Segment> segment;
+  memory::NodeOptions options = memory_options_for(settings);
+  options.open_segment = [&](size_t bytes) { return segment = inherit_or_make_segment(settings, bytes); };
+  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node, memory::Node::start(environment, options));
+  return std::make_unique<MemoryRole>(std::move(node), std::move(segment));
 }
 
 Result<std::unique_ptr<Role>> start_memory_role_with_kept_pages(io::Environment& environment,
                                                                 const NodeSettings& settings) {
+  give_up_inherited_pages(settings);
   std::string trouble;
   memory::NodeOptions options = memory_options_for(settings);
   options.open_segment = [&](size_t bytes) -> std::shared_ptr<memory::Segment> {
-    const auto segment =
-        memory::Segment::attach_kept(memory::segment_key(settings.cluster, settings.self.name), bytes);
+    const auto segment = memory::Segment::attach_kept(
+        memory::segment_key(settings.cluster, settings.self.name), bytes, settings.bequest.is_heir);
     if (segment.ok()) return *segment;
     trouble = fmt::format("will lose its pages when it restarts, since {}", segment.status().message());
     spdlog::error("this node {}", trouble);
     return nullptr;
   };
   ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node, memory::Node::start(environment, options));
-  return std::make_unique<MemoryRole>(std::move(node), std::move(trouble));
+  return std::make_unique<MemoryRole>(std::move(node), nullptr, std::move(trouble));
 }
 
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options) {
   storage::NodeOptions named = options;
+  const auto witness = std::make_shared<std::shared_ptr<Witness>>();  // It needs the node's server.
+  const auto signed_head = [&environment, witness, worker = io::worker_index()] {
+    return io::run_task(environment, worker, [&] { return *witness ? (*witness)->head() : ""; });
+  };
   std::unique_ptr<storage::BackupHooks> hooks =
-      backup::make_node_hooks(environment, options.directory, options.cluster);
+      backup::make_node_hooks(environment, options.directory, options.cluster, signed_head);
   named.backup_hooks = hooks.get();
   named.name = settings.self.name;
-  const auto witness = std::make_shared<std::shared_ptr<Witness>>();  // It needs the node's server.
+  if (const auto bequest = decode_fields<log::KeeperBequest>(settings.bequest.state, "bequest"); bequest.ok())
+    named.bequest = *bequest;
   named.check_other_files = [&environment, witness, worker = io::worker_index()] {
     return io::run_task(environment, worker, [&] { return *witness ? (*witness)->check_file() : Status(); });
   };

@@ -18,4 +18,7 @@ Result<std::unique_ptr<Role>> start_memory_role_with_kept_pages(io::Environment&
 Result<std::unique_ptr<Role>> start_storage_role(io::Environment& environment, const NodeSettings& settings,
                                                  const storage::NodeOptions& options);
 
+Result<std::unique_ptr<Role>> start_backup_role(io::Environment& environment, const NodeSettings& settings,
+                                                const std::string& directory);
+
 }  // namespace spillway::cluster

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/formats.h"
 #include "cluster/json.h"
 
 namespace spillway::cluster {
@@ -83,7 +84,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Order, id, kind, node, successor
 
 // All orders, as the database stores them.
 struct OrdersRow {
-  static constexpr uint32_t present_version = 2;
+  static constexpr uint32_t present_version = formats::orders.version;
 
   ClusterId cluster{};  // A cluster that was restored from a backup must not obey the orders in it.
   std::vector<Order> orders;

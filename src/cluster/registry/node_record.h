@@ -10,14 +10,16 @@
 
 namespace spillway::cluster {
 
-enum class NodeKind : uint8_t { unknown, etcd, storage, memory, database, gateway };
+// A backup server is no member of a cluster, and has no record in etcd.
+enum class NodeKind : uint8_t { unknown, etcd, storage, memory, database, gateway, backup };
 
 NLOHMANN_JSON_SERIALIZE_ENUM(NodeKind, {{NodeKind::unknown, "unknown"},
                                         {NodeKind::etcd, "etcd"},
                                         {NodeKind::storage, "storage"},
                                         {NodeKind::memory, "memory"},
                                         {NodeKind::database, "database"},
-                                        {NodeKind::gateway, "gateway"}})
+                                        {NodeKind::gateway, "gateway"},
+                                        {NodeKind::backup, "backup"}})
 
 inline std::string to_string(NodeKind kind) { return Json(kind); }
 

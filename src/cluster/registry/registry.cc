@@ -78,7 +78,7 @@ std::optional<NodeRecord> Registry::record_in(const Etcd::Entry& entry) {
   if (entry.value.size() > max_value_bytes) return std::nullopt;
   const Result<NodeRecord> node = parse_json<NodeRecord>(entry.value, "record");
   if (!node.ok() || is_too_large(*node) || entry.key != key_of(*node) || node->kind == NodeKind::unknown ||
-      node->kind == NodeKind::etcd) {
+      node->kind == NodeKind::etcd || node->kind == NodeKind::backup) {
     return std::nullopt;
   }
   if (!signed_values_.is_signed_by_one_of(entry, {principal_of(node->kind), io::Principal::database})) {

@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "base/formats.h"
 #include "cluster/registry/membership_json.h"
 #include "cluster/registry/node_record.h"
 #include "log/protocol/known_keepers.h"
@@ -62,7 +63,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Roster, records, intents, cluste
                                                 forgotten, overrides)
 
 // A roster in a file has this number as "version". Those of 0.1.0 and 0.2.0 have none.
-inline constexpr int roster_version = 2;
+inline constexpr int roster_version = formats::roster.version;
 Roster upgrade_roster(const Json& saved);
 
 }  // namespace spillway::cluster

@@ -1,6 +1,7 @@
 #include "cluster/witnesses/backup_head.h"
 
 #include <algorithm>
+#include <array>
 
 #include "cluster/witnesses/quorum.h"
 #include "cluster/witnesses/witness.h"
@@ -61,6 +62,23 @@ Result<std::string> find_head_for_backup(io::Environment& environment, ClusterId
     if (head && head->signer == wanted->signer && head->counter == wanted->counter) return text;
   }
   return std::string();
+}
+
+std::string choose_restored_head(io::Environment& environment, const std::string& of_label,
+                                 const backup::ArchivedHeads& later) {
+  std::string chosen = of_label;
+  std::optional<sql::Head> newest = head_in(of_label);
+  const std::array signers{newest ? newest->signer : "", signer_of_database_nodes(environment)};
+  for (const std::string& text : later.heads) {
+    std::optional<sql::Head> head = head_in(text);
+    if (!head || head->signer.empty() || std::ranges::count(signers, head->signer) == 0 ||
+        !later.lineage.includes(head->point) || head->point.position > later.end ||
+        (newest && head->counter <= newest->counter))
+      continue;
+    chosen = text;
+    newest = std::move(head);
+  }
+  return chosen;
 }
 
 Status leave_head_of_backup(io::Environment& environment, const std::string& node_directory, Bytes head) {

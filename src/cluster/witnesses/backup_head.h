@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/rebuild/archived_heads.h"
 #include "io/environment.h"
 #include "log/protocol/lineage.h"
 
@@ -16,6 +17,11 @@ namespace spillway::cluster {
 Result<std::string> find_head_for_backup(io::Environment& environment, ClusterId cluster,
                                          const std::vector<io::Address>& keepers,
                                          const std::vector<io::Address>& etcd, const log::Lineage& lineage);
+
+// The newest head of the log that has been restored: the label's, or a later one by the same signer or by that of
+// this process's secret. Empty if there is none.
+std::string choose_restored_head(io::Environment& environment, const std::string& of_label,
+                                 const backup::ArchivedHeads& later);
 
 // WQ4. For the directory of a keeper that has been restored, and not yet started.
 Status leave_head_of_backup(io::Environment& environment, const std::string& node_directory, Bytes head);

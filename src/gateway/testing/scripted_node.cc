@@ -1,6 +1,7 @@
 #include "gateway/testing/scripted_node.h"
 
 #include "base/testing/status_matchers.h"
+#include "pgwire/trunk/call.h"
 
 namespace spillway::gateway {
 
@@ -71,12 +72,18 @@ void ScriptedNode::note(const frames::GatewayFrame& frame) {
   } else if (const auto* data = std::get_if<frames::Data>(&frame)) {
     summary = fmt::format("Data({},{})", raw(data->stream), data->bytes.size());
     data_ += data->bytes;
+  } else if (const auto* call = std::get_if<frames::Call>(&frame)) {
+    std::string room;
+    summary = fmt::format("Call({},{})", raw(call->stream), call->call.size());
+    data_ += frames::expand_call(call->call, room).value();
   } else if (const auto* close = std::get_if<frames::Close>(&frame)) {
     summary = fmt::format("Close({}{})", raw(close->stream), close->is_reading ? ",reading" : "");
   } else if (const auto* cancel = std::get_if<frames::Cancel>(&frame)) {
     summary = fmt::format("Cancel({},{})", cancel->tag, cancel->backend_id);
   } else if (const auto* credit = std::get_if<frames::Credit>(&frame)) {
     summary = fmt::format("Credit({})", raw(credit->stream));
+  } else if (const auto* inquire = std::get_if<frames::Inquire>(&frame)) {
+    summary = fmt::format("Inquire({})", raw(inquire->stream));
   } else {
     summary = "Silence";
   }

@@ -2,12 +2,14 @@
 //
 //   Bytes  Field
 //   8      SPILLWAY
-//   2      Format version, 6. The two must be equal
+//   2      Cluster version. The two must be equal, unless the service outlives a release. So this layout, and
+//          the steps after it, never change
 //   2      The service that the caller wants (log, pages, memory, control, ...); 0 from the server
 //   1      1 if this end uses TLS. The two must be equal
 //   1      1 if this end has a secret. The two must be equal
 //   1      Its role: 0 database, 1 storage, 2 memory, 3 administrator, 4 backup, 5 gateway
-//   1      1 if it wants encryption: the server's address or its own is beyond loopback, or it was told to
+//   1      Flags. 1: it wants encryption, since the server's address or its own is beyond loopback, or it was told
+//          to. 2: it is a storage node with a plain disk. 4: with an encrypted one. 8: the cluster is encrypted
 //   8      Cluster id. The two must be equal
 //   8      A random number
 //   8      From a caller with a secret, its ticket (see below). Otherwise random too
@@ -23,6 +25,7 @@
 
 #include "io/channel/encrypted_socket.h"
 #include "io/channel/noise.h"
+#include "io/cluster_encryption.h"
 #include "io/detour.h"
 
 namespace spillway::io {
@@ -31,18 +34,24 @@ namespace {
 using Side = noise::HandshakeState::Side;
 
 constexpr std::array<char, 8> magic = {'S', 'P', 'I', 'L', 'L', 'W', 'A', 'Y'};
-constexpr uint16_t format_version = 7;
 constexpr size_t max_step_bytes = 512;
 constexpr int most_attempts = 8;
 
+enum GreetingFlag : uint8_t {
+  wants_encryption = 1,
+  plain_disk = 2,
+  encrypted_disk = 4,
+  encrypted_cluster = 8
+};
+
 struct Greeting {
   std::array<char, 8> magic;
-  uint16_t version;
+  ClusterVersion version;
   Service service;
   uint8_t uses_tls;
   uint8_t has_secret;
   Principal principal;
-  uint8_t wants_encryption;
+  uint8_t flags;
   ClusterId cluster;
   uint64_t nonce;
   uint64_t ticket;  // Just random, from a server or without a secret.
@@ -54,18 +63,43 @@ struct Greetings {
   Greeting server;
 };
 
-enum class Verdict : uint8_t { accepted = 1, service_not_offered, no_right, wrong_address };
+enum class Verdict : uint8_t { accepted = 1, service_not_offered, no_right, wrong_address, plain_disk };
+
+uint8_t flags_of(const Environment& environment, const Address& server) {
+  const ClusterEncryption* const encryption = cluster_encryption_of(environment);
+  const EncryptionClaim claim = encryption != nullptr ? encryption->claim() : EncryptionClaim();
+  uint8_t flags = 0;
+  if (environment.credentials().encrypts_on_loopback || !server.is_loopback()) flags |= wants_encryption;
+  if (claim.disk == EncryptionClaim::Disk::plain) flags |= plain_disk;
+  if (claim.disk == EncryptionClaim::Disk::encrypted) flags |= encrypted_disk;
+  if (claim.is_cluster_encrypted) flags |= encrypted_cluster;
+  return flags;
+}
+
+EncryptionClaim claim_in(const Greeting& greeting) {
+  EncryptionClaim claim{.is_cluster_encrypted = (greeting.flags & encrypted_cluster) != 0};
+  if ((greeting.flags & encrypted_disk) != 0) claim.disk = EncryptionClaim::Disk::encrypted;
+  if ((greeting.flags & plain_disk) != 0) claim.disk = EncryptionClaim::Disk::plain;
+  return claim;
+}
+
+// A storage node with a plain disk gets no rows of an encrypted cluster. What outlives a release carries no rows, and lets `status` say what is wrong.
+bool would_bring_rows_to_a_plain_disk(const Greetings& greetings) {
+  const EncryptionClaim caller = claim_in(greetings.caller);
+  const EncryptionClaim server = claim_in(greetings.server);
+  return !outlives_a_release(greetings.caller.service) && (caller.bars(server) || server.bars(caller));
+}
 
 // `server` is the address of the listening end, as this end knows it.
 Greeting make_greeting(Environment& environment, ClusterId cluster, Service service, const Address& server) {
   const Credentials& credentials = environment.credentials();
   return {.magic = magic,
-          .version = format_version,
+          .version = environment.versions().spoken,
           .service = service,
           .uses_tls = credentials.tls.has_value(),
           .has_secret = credentials.keyring.has_value(),
           .principal = credentials.keyring ? credentials.keyring->principal() : Principal{},
-          .wants_encryption = credentials.encrypts_on_loopback || !server.is_loopback(),
+          .flags = flags_of(environment, server),
           .cluster = cluster,
           .nonce = environment.random(),
           .ticket = environment.random()};
@@ -91,9 +125,12 @@ Result<Greeting> exchange_greetings(const Credentials& credentials, Socket& sock
   RETURN_IF_ERROR(socket.write(bytes_of(ours), deadline));
   ASSIGN_OR_RETURN(const Greeting theirs, receive<Greeting>(socket, deadline));
   if (theirs.magic != magic) return error(Code::invalid_argument, "the peer is not a Spillway node");
-  if (theirs.version != ours.version) {
-    return error(Code::invalid_argument, "the peer speaks format {}, this node {}", theirs.version,
-                 ours.version);
+  const Service service = ours.service == Service{} ? theirs.service : ours.service;
+  if (theirs.version != ours.version &&
+      (!outlives_a_release(service) || theirs.version < first_cluster_version)) {
+    return error(Code::invalid_argument,
+                 "the peer is of another version: it speaks cluster version {}, and this program {}",
+                 raw(theirs.version), raw(ours.version));
   }
   if (theirs.cluster != ours.cluster) {
     return error(Code::not_permitted, "the peer is in cluster {:016x}, this node in {:016x}",
@@ -141,7 +178,7 @@ class Exchange {
   Exchange(const Credentials& credentials, Side side, const Greetings& greetings,
            std::unique_ptr<Socket>& socket, Deadline deadline)
       : side_(side),
-        encrypts_(greetings.caller.wants_encryption != 0 || greetings.server.wants_encryption != 0),
+        encrypts_(((greetings.caller.flags | greetings.server.flags) & wants_encryption) != 0),
         socket_(socket),
         deadline_(deadline) {
     if (!credentials.keyring) return;
@@ -214,6 +251,9 @@ Status explain(Verdict verdict, const Greeting& caller) {
     case Verdict::wrong_address:
       return {Code::not_permitted,
               "the node listens at another address than was called, so something relays the connection"};
+    case Verdict::plain_disk:
+      return error(Code::not_permitted, "the {} storage node {}",
+                   (caller.flags & plain_disk) != 0 ? "calling" : "called", why_barred);
     case Verdict::no_right:
       if (rule) RETURN_IF_ERROR(check_right(principal_in(caller), rule->opened_by));
       break;
@@ -237,6 +277,9 @@ Status request(Environment& environment, std::unique_ptr<Socket>& socket, const 
   has_verdict = true;
   if (verdict.size() != sizeof(Verdict))
     return error(Code::invalid_argument, "the peer's handshake is malformed");
+  ClusterEncryption* const encryption = cluster_encryption_of(environment);
+  if (encryption != nullptr && load<Verdict>(verdict.data()) == Verdict::plain_disk)
+    encryption->note_barred();
   RETURN_IF_ERROR(explain(load<Verdict>(verdict.data()), greetings.caller));
 
   // A memory node that was taken over would gladly play a keeper, and be sent the log.
@@ -246,6 +289,8 @@ Status request(Environment& environment, std::unique_ptr<Socket>& socket, const 
     return error(Code::not_permitted, "{} credentials give no right to offer service {}", name_of(*server),
                  raw(service));
   }
+  if (encryption != nullptr && rule && rule->server == Principal::storage)
+    encryption->hear(called, claim_in(greetings.server));
   return exchange.confirm();
 }
 
@@ -305,10 +350,17 @@ Result<Caller> grant_service(Environment& environment, std::unique_ptr<Socket>& 
     verdict = Verdict::no_right;
   } else if (caller.principal && !is_same_place(environment.network(), called, listening, deadline)) {
     verdict = Verdict::wrong_address;
+  } else if (would_bring_rows_to_a_plain_disk(greetings)) {
+    verdict = Verdict::plain_disk;
   }
+  ClusterEncryption* const encryption = cluster_encryption_of(environment);
+  if (encryption != nullptr && verdict == Verdict::plain_disk) encryption->note_barred();
   RETURN_IF_ERROR(exchange.send(bytes_of(verdict)));
   RETURN_IF_ERROR(explain(verdict, greetings.caller));
   RETURN_IF_ERROR(exchange.confirm());
+  const bool is_database = caller.principal.value_or(Principal::database) == Principal::database;
+  if (encryption != nullptr && is_database && claim_in(greetings.caller).is_cluster_encrypted)
+    encryption->note_cluster_is_encrypted();  // CE2.
   return caller;
 }
 

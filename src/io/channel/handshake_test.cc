@@ -8,6 +8,7 @@
 #include "io/channel/noise.h"
 #include "io/random.h"
 #include "io/sim/simulation.h"
+#include "io/testing/master_keys.h"
 
 namespace spillway::io {
 namespace {
@@ -254,6 +255,52 @@ TEST_F(Handshake, TheEndsCannotBeTalkedOutOfEncrypting) {
     Wiretap wiretap(caller(), address_);
     wiretap.flip_from_caller = wiretap.flip_from_server = wants_encryption_offset;
     EXPECT_CODE(send_card_through(wiretap), Code::not_permitted);
+  });
+}
+
+ClusterEncryption& let_learn_of_encryption(Machine& machine, Principal principal) {
+  Credentials credentials = credentials_of(principal);
+  credentials.master_key = fixed_master_key("");
+  machine.set_credentials(credentials);
+  return credentials.master_key->cluster();
+}
+
+TEST_F(Handshake, AnEncryptedClusterNeitherCallsNorAnswersAPlainDisk) {
+  run([&] {
+    ClusterEncryption& server = let_learn_of_encryption(*host_, Principal::storage);
+    ClusterEncryption& database = let_learn_of_encryption(caller(), Principal::database);
+    server.set_disk(EncryptionClaim::Disk::plain);
+    database.note_cluster_is_encrypted();
+    EXPECT_THAT(call(address_).status().message(), HasSubstr("the called storage node gets no data"));
+    EXPECT_TRUE(server.is_barred());
+
+    server.set_disk(EncryptionClaim::Disk::encrypted);
+    ASSERT_OK(call(address_));
+    ASSERT_OK(sleep_for(100ms));
+    ClusterEncryption& newcomer = let_learn_of_encryption(caller(), Principal::storage);
+    newcomer.set_disk(EncryptionClaim::Disk::plain);
+    for (const Service service : {Service::log_peer, Service::page_peer, Service::fleet})
+      EXPECT_THAT(call(address_, service).status().message(),
+                  HasSubstr("the calling storage node gets no data"));
+    EXPECT_TRUE(newcomer.is_barred());
+    EXPECT_EQ(callers_served_, 1U);
+  });
+}
+
+TEST_F(Handshake, OneStorageNodeConvincesNobodyThatTheClusterIsEncrypted) {
+  run([&] {
+    ClusterEncryption& server = let_learn_of_encryption(*host_, Principal::storage);
+    let_learn_of_encryption(caller(), Principal::storage).note_cluster_is_encrypted();
+    ASSERT_OK(call(address_, Service::log_peer));
+    ASSERT_OK(sleep_for(100ms));
+    EXPECT_FALSE(server.claim().is_cluster_encrypted);
+
+    server.note_cluster_is_encrypted();
+    ClusterEncryption& database = let_learn_of_encryption(caller(), Principal::database);
+    for (int round = 0; round < 2; ++round) ASSERT_OK(call(address_));
+    EXPECT_FALSE(database.claim().is_cluster_encrypted);
+    database.hear({"another", 1}, {.is_cluster_encrypted = true});
+    EXPECT_TRUE(database.claim().is_cluster_encrypted);
   });
 }
 

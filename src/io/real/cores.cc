@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -10,15 +11,23 @@
 
 namespace spillway::io {
 
-Cores available_cores() {
+namespace {
+
+Cores cores_of_thread(pid_t thread) {
   cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return {0};
+  if (sched_getaffinity(thread, sizeof allowed, &allowed) != 0) return {0};
   Cores cores;
   for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &allowed)) cores.push_back(core);
   }
   return cores;
 }
+
+}  // namespace
+
+Cores available_cores() { return cores_of_thread(0); }
+
+Cores cores_of_process() { return cores_of_thread(getpid()); }
 
 Result<Cores> parse_cores(std::string_view text) {
   const Cores available = available_cores();

@@ -15,6 +15,8 @@ using Cores = std::vector<unsigned>;
 
 // Those that the calling thread may run on.
 Cores available_cores();
+// Those of the main thread, which is no worker.
+Cores cores_of_process();
 
 // Reads "0-11,16", and refuses a core that is not available.
 Result<Cores> parse_cores(std::string_view text);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <cstring>
 
@@ -19,6 +20,15 @@ Result<DirectoryLock> DirectoryLock::take(const std::string& directory, Deadline
     RETURN_IF_ERROR(sleep_for(std::chrono::milliseconds(10)));
   }
   return DirectoryLock(std::move(opened));
+}
+
+std::optional<DirectoryLock> DirectoryLock::inherit(Descriptor locked, const std::string& directory) {
+  struct stat held{};
+  struct stat named{};
+  if (fstat(locked.number(), &held) != 0 || stat(directory.c_str(), &named) != 0 ||
+      held.st_dev != named.st_dev || held.st_ino != named.st_ino)
+    return std::nullopt;
+  return DirectoryLock(std::move(locked));
 }
 
 }  // namespace spillway::io

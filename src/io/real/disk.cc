@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "io/encrypted_file.h"
 #include "io/real/descriptor.h"
 #include "io/real/disk_call.h"
 #include "io/real/ring.h"
@@ -210,10 +211,12 @@ Result<Descriptor> open_path(const std::string& path, int flags) {
 
 class FileSystemDisk final : public Disk {
  public:
-  explicit FileSystemDisk(uint64_t random) : mark_(random) {}
+  FileSystemDisk(uint64_t random, std::function<bool()> encrypts_next_temporary_file)
+      : mark_(random), encrypts_next_temporary_file_(std::move(encrypts_next_temporary_file)) {}
 
   Result<std::unique_ptr<File>> open_temporary(const std::string& directory) override {
-    return temporary_files_.open(directory);
+    ASSIGN_OR_RETURN(std::unique_ptr<File> file, temporary_files_.open(directory));
+    return encrypts_next_temporary_file_() ? encrypt_temporary_file(std::move(file)) : std::move(file);
   }
 
   Status rename(const std::string& from, const std::string& to) override {
@@ -287,14 +290,16 @@ class FileSystemDisk final : public Disk {
   }
 
   const WriterMark mark_;
+  const std::function<bool()> encrypts_next_temporary_file_;
   BlockingCalls calls_{most_threads};
   TemporaryFiles temporary_files_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> make_file_system_disk(uint64_t random) {
-  return std::make_unique<FileSystemDisk>(random);
+std::unique_ptr<Disk> make_file_system_disk(uint64_t random,
+                                            std::function<bool()> encrypts_next_temporary_file) {
+  return std::make_unique<FileSystemDisk>(random, std::move(encrypts_next_temporary_file));
 }
 
 }  // namespace spillway::io

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "io/cluster_encryption.h"
 #include "io/real/disk.h"
 #include "io/real/network.h"
 #include "io/real/private_network.h"
@@ -51,13 +52,20 @@ Seat offload_seat(const RealOptions& options) {
   return {.cores = {cores.begin(), cores.end()}};
 }
 
+bool encrypts_next_temporary_file(const Environment& environment) {
+  if (environment.credentials().encrypts_temporary_files) return true;
+  ClusterEncryption* const encryption = cluster_encryption_of(environment);
+  return encryption != nullptr && encryption->encrypts_next_temporary_file();
+}
+
 }  // namespace
 
 RealEnvironment::RealEnvironment(const RealOptions& options)
     : credentials_(options.credentials),
       network_(options.has_private_network ? make_private_network()
                                            : make_tcp_network(*this, options.zone_distance)),
-      disk_(make_file_system_disk(RealEnvironment::random())),
+      disk_(make_file_system_disk(RealEnvironment::random(),
+                                  [this] { return encrypts_next_temporary_file(*this); })),
       worker_count_(options.workers),
       has_reserved_worker_(options.has_reserved_worker),
       standby_cores_(options.standby_cores) {

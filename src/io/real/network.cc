@@ -105,7 +105,8 @@ class TcpSocket final : public Socket {
 
   Result<size_t> read_some(std::span<char> buffer, Deadline deadline) override {
     if (is_cancelled()) return socket_error(ECANCELED, "reading from", peer_);
-    const int result = try_while_peer_lives(deadline, [&](Deadline until) { return receive(buffer, until); });
+    const int result =
+        try_while_peer_lives(deadline, [&](Deadline until) { return receive(buffer, until, deadline); });
     note_received();
     if (result < 0) return socket_error(-result, "reading from", peer_);
     if (result == 0 || shut_down_.load(std::memory_order_relaxed)) {
@@ -178,17 +179,23 @@ class TcpSocket final : public Socket {
   // without its extra copy.
   static constexpr uint8_t small_messages_before_multishot = 16;
 
-  int receive(std::span<char> buffer, Deadline deadline) {
+  int receive(std::span<char> buffer, Deadline next_check, Deadline deadline) {
     if (small_messages_ == small_messages_before_multishot) {
       small_messages_ = 0;
       multishot_ = Ring::of_this_task().start_multishot_receive(socket_);
     }
     if (multishot_ != nullptr) {
-      if (const std::optional<int> result = multishot_->read(buffer, deadline)) return *result;
+      if (const std::optional<int> result = multishot_->read(buffer, next_check)) return *result;
       multishot_ = nullptr;
     }
-    const int result =
-        Ring::of_this_task().perform(socket_, operation::Receive{buffer, probably_empty_}, deadline);
+    // To cancel a request, the kernel searches through a sixteenth of all that wait. With 12,000 idle clients on a
+    // worker, doing so for each check took all of its time.
+    const auto extend = [&]() -> std::optional<Deadline> {
+      if (now() >= deadline || is_peer_silent()) return std::nullopt;
+      return std::min(deadline, after(silence_check_interval));
+    };
+    const int result = Ring::of_this_task().perform(socket_, operation::Receive{buffer, probably_empty_},
+                                                    next_check, extend);
     if (result > 0) {
       const bool is_small = std::cmp_less(result, std::min(buffer.size(), ProvidedBuffers::buffer_bytes));
       small_messages_ = is_small ? small_messages_ + 1 : 0;
@@ -203,7 +210,7 @@ class TcpSocket final : public Socket {
     while (true) {
       const Deadline next_check = std::min(deadline, recent_time() + silence_check_interval);
       const int result = attempt(next_check);
-      if (result != -ECANCELED || next_check == deadline || is_cancelled()) [[likely]] {
+      if (result != -ECANCELED || next_check == deadline || is_cancelled() || now() >= deadline) [[likely]] {
         return result;
       }
       if (is_peer_silent()) return -ETIMEDOUT;
@@ -421,6 +428,18 @@ std::unique_ptr<Network> make_tcp_network(WorkerSet& workers, const ZoneDistance
 
 std::unique_ptr<Socket> adopt_socket(Descriptor socket, Address peer) {
   return std::make_unique<TcpSocket>(std::move(socket), std::move(peer));
+}
+
+Result<std::unique_ptr<Socket>> connect_to_path(const std::string& path, Deadline deadline) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof name.sun_path)
+    return error(Code::invalid_argument, "{} is too long for a Unix socket", path);
+  std::ranges::copy(path, name.sun_path);
+  SocketAddress remote{.size = sizeof name};
+  std::memcpy(&remote.storage, &name, sizeof name);
+  const Address address{path, 0};
+  ASSIGN_OR_RETURN(Descriptor socket, connect_to(remote, address, deadline));
+  return std::make_unique<TcpSocket>(std::move(socket), address);
 }
 
 }  // namespace spillway::io

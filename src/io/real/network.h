@@ -22,4 +22,7 @@ std::unique_ptr<Network> make_tcp_network(WorkerSet& workers, const ZoneDistance
 // For a stream socket that is connected.
 std::unique_ptr<Socket> adopt_socket(Descriptor socket, Address peer);
 
+// To a Unix socket. It is no part of Network, whose addresses may come from peers, and must not name files.
+Result<std::unique_ptr<Socket>> connect_to_path(const std::string& path, Deadline deadline);
+
 }  // namespace spillway::io

@@ -44,16 +44,22 @@ int Ring::perform(const BlockingOperation& operation) {
   return completion.result;
 }
 
-int Ring::perform(const Descriptor& socket, const SocketOperation& operation, Deadline deadline) {
+int Ring::perform(const Descriptor& socket, const SocketOperation& operation, Deadline deadline,
+                  Extension extend) {
   SocketRequest request{socket, operation};
   queue(request);
-  if (!request.completion.arrived.wait(deadline).ok()) {
+  while (!request.completion.arrived.wait(deadline).ok()) {
+    if (const std::optional<Deadline> later = extend && !is_cancelled() ? (*extend)() : std::nullopt) {
+      deadline = *later;
+      continue;
+    }
     // The kernel does not find a request that it is just retrying, as it does again and again with a send to
     // a peer that has shut its own direction and does not read.
     while (!request.completion.arrived.woken()) {
       cancel(request);
       yield();
     }
+    break;
   }
   return request.completion.result;
 }

@@ -5,7 +5,10 @@
 //       one, so buffers may live on its stack.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
+#include <optional>
 
 #include "io/real/cores.h"
 #include "io/real/operation.h"
@@ -35,7 +38,10 @@ class Ring {
   virtual void start(const BlockingOperation& operation, Completion* completion) = 0;
   int perform(const BlockingOperation& operation);
   // Returns -ECANCELED if the deadline or the task's cancellation stopped the request.
-  int perform(const Descriptor& socket, const SocketOperation& operation, Deadline deadline);
+  // At each deadline, `extend` may give a later one.
+  using Extension = std::optional<absl::FunctionRef<std::optional<Deadline>()>>;
+  int perform(const Descriptor& socket, const SocketOperation& operation, Deadline deadline,
+              Extension extend = {});
 
   // Null if this ring cannot.
   virtual std::shared_ptr<MultishotReceive> start_multishot_receive(const Descriptor& /*socket*/) {

@@ -10,9 +10,9 @@
 namespace spillway::io {
 namespace {
 
-// Longer turns make larger batches; shorter ones get the first reply of a batch out sooner. Only a worker
-// that is behind has that much to do, and it catches up faster with fewer messages (journal/turns.md).
-constexpr Duration longest_turn = std::chrono::microseconds(1000);
+// Longer turns make larger batches (journal/turns.md). But a worker sees its timers and its sockets only between turns,
+// and all other workers wait for the links among those (journal/time-on-one-machine.md).
+constexpr Duration longest_turn = std::chrono::microseconds(300);
 constexpr Duration longest_turn_beside_long_work = std::chrono::microseconds(200);  // K9.
 constexpr size_t max_tasks_per_turn = 256;
 

@@ -45,6 +45,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/formats.h"
 #include "base/units.h"
 #include "log/keeper/overwrite.h"
 #include "log/protocol/encoding.h"
@@ -54,7 +55,7 @@ namespace {
 
 constexpr uint64_t magic_of_control = 0x474f4c4c4c495053;  // "SPILLLOG"
 constexpr uint64_t magic_of_seat = 0x544145534c495053;     // "SPILSEAT"
-constexpr uint32_t format_version = 6;
+constexpr uint32_t format_version = formats::keeper_control.version;
 constexpr size_t copy_count = 2;
 // The blocks of the two copies alternate, so that both can grow. One each is the rule.
 constexpr size_t block_bytes = 32 * KiB;
@@ -124,7 +125,7 @@ Result<ControlFile::Copy> ControlFile::load_copy(size_t index) {
   }
   const Bytes encoded = Bytes(copy).substr(sizeof header, header.state_bytes);
   ASSIGN_OR_RETURN(ControlState state, header.version == format_version
-                                           ? decode<ControlState>(encoded, path())
+                                           ? decode_fields<ControlState>(encoded, path())
                                            : decode_older_state(encoded, header.version, path()));
   if (!is_plausible(state)) return error(Code::invalid_argument, "malformed {}", path());
   version_ = std::max(version_, header.version);
@@ -172,7 +173,7 @@ Status ControlFile::write_copy(size_t index, Bytes copy) {
 
 Status ControlFile::save(const ControlState& state) {
   CHECK(is_plausible(state));  // Otherwise the node could not start again.
-  const std::string encoded = encode(state);
+  const std::string encoded = encode_fields(state);
   const size_t size = sizeof(Header) + encoded.size();
   if (size > max_copy_bytes) {
     return error(Code::too_large, "a history of {} epochs does not fit into {}",

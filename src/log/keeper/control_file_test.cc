@@ -13,9 +13,9 @@ std::string copy_of_version_1(const EpochHistory& history, Lsn durable, Lsn base
   std::string state;
   Encoder fields(state);
   fields.put(uint64_t{MiB}).put(history.last_epoch()).put(WriterId{1}).put_vector(history.entries);
-  encoding::write(fields.put(Epoch{}).put(uint64_t{0}).put(uint8_t{1}), io::Address{"a", 1});
+  write_field(fields.put(Epoch{}).put(uint64_t{0}).put(uint8_t{1}), io::Address{"a", 1});
   fields.put(uint8_t{0});
-  encoding::write(fields, io::Address{"a", 1});
+  write_field(fields, io::Address{"a", 1});
   fields.put(uint8_t{0}).put(Lsn{}).put(durable).put(base);
 
   std::string checked;

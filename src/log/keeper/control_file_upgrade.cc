@@ -14,14 +14,14 @@ constexpr uint32_t first_version_with_this_layout = 5;
 
 Members read_addresses(Decoder& in, size_t count) {
   Members members(count);
-  for (io::Address& member : members) encoding::read(in, member);
+  for (io::Address& member : members) read_field(in, member);
   return members;
 }
 
 // It has neither ids nor a signature. The first writer adds both.
 Membership read_older_membership(Decoder& in) {
   Membership membership;
-  encoding::read(in, membership.epoch);
+  read_field(in, membership.epoch);
   membership.version = in.get<uint32_t>();
   if (in.get<uint32_t>() != 0) in.fail();
   membership.voters = read_addresses(in, in.get<uint8_t>());
@@ -35,11 +35,11 @@ Membership read_older_membership(Decoder& in) {
 }  // namespace
 
 Result<ControlState> decode_older_state(Bytes bytes, uint32_t version, std::string_view what) {
-  if (version >= first_version_with_this_layout) return decode<ControlState>(bytes, what);
+  if (version >= first_version_with_this_layout) return decode_fields<ControlState>(bytes, what);
   if (version >= first_version_with_ids)  // It lacks only the last field.
-    return decode<ControlState>(std::string(bytes) + std::string(sizeof(Lsn), '\0'), what);
+    return decode_fields<ControlState>(std::string(bytes) + std::string(sizeof(Lsn), '\0'), what);
   Decoder in(bytes);
-  const auto read = [&](auto&... fields) { (encoding::read(in, fields), ...); };
+  const auto read = [&](auto&... fields) { (read_field(in, fields), ...); };
   ControlState state;
   AcceptorState& acceptor = state.acceptor;
   read(state.segment_bytes, acceptor.promised, acceptor.promised_to, acceptor.history);

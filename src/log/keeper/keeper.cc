@@ -16,7 +16,7 @@ constexpr io::Duration gathering_while_rebuilt = std::chrono::milliseconds(4);
 
 template <typename T>
 Result<T> decode_message(const io::Message& message) {
-  return decode<T>(message.payload, "log message");
+  return decode_fields<T>(message.payload, "log message");
 }
 
 }  // namespace
@@ -47,6 +47,8 @@ Status Keeper::create(io::Environment& environment, const KeeperOptions& options
   state.start = state.durable = state.base = start;
   state.acceptor.lineage = Lineage::from_origin(origin);
   state.acceptor.id = id_at_creation(environment.random());
+  // Already now, so that a node which is then started without the master key does not store plain text.
+  RETURN_IF_ERROR(io::DataKey::load_or_create(environment, options.directory, /*is_new=*/true).status());
   return ControlFile(environment, options.cluster, options.directory).save(state);
 }
 
@@ -70,6 +72,7 @@ Result<std::unique_ptr<Keeper>> Keeper::open(io::Environment& environment, const
   auto replica =
       std::make_unique<Replica>(environment, options, std::move(control), std::move(seat), *std::move(state));
   RETURN_IF_ERROR(replica->recover());
+  if (options.bequest) replica->inherit(*options.bequest);
   spdlog::info("the log reaches from {} to {}, in epoch {}", replica->start(), replica->synced(),
                replica->acceptor().adopted());
   return std::unique_ptr<Keeper>(new Keeper(environment, options, std::move(replica)));
@@ -92,6 +95,12 @@ Keeper::Keeper(io::Environment& environment, const KeeperOptions& options, std::
   tasks_.spawn([this] { sync_continually(); });
   tasks_.spawn([this] { housekeeper_.run(); });
   tasks_.spawn([this] { mender_.run(); });
+}
+
+std::optional<KeeperBequest> Keeper::bequeath() {
+  CHECK(sessions_.empty());
+  tasks_.cancel_and_join();
+  return replica_->bequeath();
 }
 
 void Keeper::serve(io::ChannelServer& server) {

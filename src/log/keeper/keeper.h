@@ -2,7 +2,8 @@
 // its peers, and feeds the durable log to the page store. docs/internals/log-protocol.md explains the
 // protocol.
 //   K1. It acknowledges only what is synced, and votes only once its promise is.
-//   K2. After every start it has no vote, until a writer has admitted it (P5).
+//   K2. After every start it has no vote, until a writer has admitted it (P5). Only a program that
+//       replaces it in the same process can inherit its vote.
 //   K3. A request that is malformed or out of place ends its connection with a Refusal, and changes
 //       nothing. A failed sync halts the node.
 // It lives on the worker that opened it, and is made and destroyed in a task there. Stop the server
@@ -42,6 +43,9 @@ class Keeper {
   void on_pages_growing() { housekeeper_.on_pages_growing(); }  // Any thread may call it.
   // As if it had been started with KeeperOptions::trust_disk.
   void trust_disk() { replica_->trust_disk(); }
+
+  // Instead of any further call, once the server and the readers of the feed have stopped.
+  std::optional<KeeperBequest> bequeath();
 
   // Any thread may call these.
   NodeId id() const { return id_; }

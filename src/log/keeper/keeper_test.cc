@@ -117,7 +117,7 @@ TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
     };
     const auto refusal_of_append = [&](Lsn start, Bytes groups) {
       return refusal_of(
-          {io::type_of(Append::kind), encode(Append{.epoch = Epoch{1}, .start = start}), groups});
+          {io::type_of(Append::kind), encode_fields(Append{.epoch = Epoch{1}, .start = start}), groups});
     };
     const Lsn end = state.report.synced;
     const std::string group = group_of("forged");
@@ -129,9 +129,10 @@ TEST_F(BadInput, IsRefusedWithAReasonAndChangesNothing) {
 
     EXPECT_THAT(refusal_of({999, "?"}), HasSubstr("unexpected log message"));
     EXPECT_THAT(refusal_of({io::type_of(Vote::kind), "short"}), HasSubstr("malformed"));
-    EXPECT_THAT(refusal_of({io::type_of(Vote::kind), encode(Vote{Epoch{UINT64_MAX}})}),
+    EXPECT_THAT(refusal_of({io::type_of(Vote::kind), encode_fields(Vote{Epoch{UINT64_MAX}})}),
                 HasSubstr("malformed"));
-    EXPECT_THAT(refusal_of({io::type_of(Elected::kind), encode(Elected())}), HasSubstr("needs an epoch"));
+    EXPECT_THAT(refusal_of({io::type_of(Elected::kind), encode_fields(Elected())}),
+                HasSubstr("needs an epoch"));
     EXPECT_THAT(refusal_of_append(end, Bytes(group).substr(0, 20)), HasSubstr("inside a group"));
     EXPECT_THAT(refusal_of_append(end, flipped), HasSubstr("checksum"));
     EXPECT_THAT(refusal_of_append(end, without_records), HasSubstr("malformed"));

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "log/protocol/keeper_bequest.h"
 #include "log/protocol/timing.h"
 
 namespace spillway::log {
@@ -20,6 +22,7 @@ struct KeeperOptions {
   // See storage::NodeOptions, and journal/log-protocol.md.
   bool trust_disk = false;
   Timing timing;
+  std::optional<KeeperBequest> bequest;
 };
 
 }  // namespace spillway::log

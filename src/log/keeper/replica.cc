@@ -53,6 +53,35 @@ Status Replica::recover() {
   return save(current_state());
 }
 
+KeeperBequest::Holdings Replica::holdings() const {
+  const AcceptorState& state = saved_.acceptor;
+  return {state.id,
+          state.promised,
+          state.history.last_epoch(),
+          state.membership.epoch,
+          state.membership.version,
+          state.lineage.current(),
+          start(),
+          synced()};
+}
+
+void Replica::inherit(const KeeperBequest& bequest) {
+  if (!is_being_rebuilt() && holdings() == bequest.holdings) {
+    acceptor_.inherit_vote(io::after(bequest.lease_remaining));
+  } else {
+    spdlog::warn("the log is not as this process has left it, so this node counts as restarted");
+  }
+}
+
+std::optional<KeeperBequest> Replica::bequeath() {
+  const std::lock_guard guard(stepping_);
+  if (acceptor_.standing() != Standing::admitted || !acceptor_.vouches() || acceptor_.is_trusted() ||
+      damage_ || segments_.has_lost_a_name())
+    return std::nullopt;
+  if (!log_.sync().ok() || !save(current_state()).ok()) return std::nullopt;
+  return KeeperBequest{holdings(), acceptor_.lease_remaining(io::now())};
+}
+
 void Replica::recover_time() {
   time_ = saved_.time;
   std::string groups;

@@ -34,6 +34,10 @@ class Replica {
   Replica(io::Environment& environment, const KeeperOptions& options, ControlFile control, SeatFile seat,
           ControlState state);
   Status recover();
+  // Right after that. It gives the vote only if the disk is as the predecessor has left it.
+  void inherit(const KeeperBequest& bequest);
+  // The last call, when nothing else can change it any more. Nothing unless it has a vote that it can vouch for.
+  std::optional<KeeperBequest> bequeath();
   // Called after each step that may have changed start(), prepared(), the standing or the membership.
   void on_step(std::function<void()> observer) { on_step_ = std::move(observer); }
 
@@ -108,6 +112,7 @@ class Replica {
  private:
   Status check_follows(Epoch epoch) const;
   ControlState current_state() const;
+  KeeperBequest::Holdings holdings() const;
   Status save(ControlState state);
   Status begin_epoch(const Elected& elected);
   void recover_time();

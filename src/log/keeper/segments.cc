@@ -44,6 +44,10 @@ std::string Segments::path_of(uint64_t index, std::string_view extension) const 
 
 Status Segments::open() {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, environment_.disk().list(directory_));
+  const bool is_new = std::ranges::none_of(names, [](const std::string& name) {
+    return index_in(name, segment_extension) || index_in(name, spare_extension);
+  });
+  ASSIGN_OR_RETURN(key_, io::DataKey::load_or_create(environment_, directory_, is_new));
   for (const std::string& name : names) {
     if (const auto index = index_in(name, segment_extension)) {
       // One that is short and cannot grow counts as missing.
@@ -90,7 +94,7 @@ Status Segments::open_segment(uint64_t index, bool is_new) {
   Status synced = file->sync();
   if (is_new && synced.is(Code::disk_full)) return synced;  // The next attempt makes another file.
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", synced));
-  files_[index] = std::move(file);
+  files_[index] = key_->apply_to(std::move(file), index);  // G4.
   unopened_.erase(index);
   return {};
 }

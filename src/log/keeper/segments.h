@@ -5,6 +5,7 @@
 //   G2. A spare's name is durable before it is renamed again. A crash may keep the later of two
 //       renamings alone, and would leave one file as two segments.
 //   G3. A copy of the directory may have holes. They are filled at the start, while there is room.
+//   G4. With a master key, each is encrypted by its own number. What a spare held before then reads as noise.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -12,10 +13,12 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "io/data_key.h"
 #include "io/environment.h"
 #include "io/tasks/sync.h"
 #include "log/keeper/sector.h"
@@ -64,6 +67,7 @@ class Segments {
   io::Environment& environment_;
   const std::string directory_;
   const uint64_t segment_bytes_;
+  std::optional<io::DataKey> key_;  // From open() on.
   io::Mutex changing_;
   std::map<uint64_t, std::shared_ptr<io::File>> files_;
   std::vector<uint64_t> spares_;

@@ -109,6 +109,12 @@ void Acceptor::admit() {
   state_.incomplete = false;
 }
 
+void Acceptor::inherit_vote(io::Instant lease_end) {
+  CHECK(standing() != Standing::incomplete);
+  admitted_ = vouches_ = true;
+  lease_end_ = lease_end;
+}
+
 void Acceptor::admit_on_trust() {
   is_trusted_ = true;
   if (standing() != Standing::incomplete) admitted_ = true;

@@ -3,7 +3,8 @@
 //   AC1. It promises each epoch to one candidate, and follows no epoch below its promise.
 //   AC2. Its log is a prefix of the log of the writer whose history it has adopted. The log is cut
 //       once for each epoch, on adoption, and never before a durable position.
-//   AC3. It starts without a vote, and gets one only from a writer that has seen this incarnation.
+//   AC3. It starts without a vote, and gets one only from a writer that has seen this incarnation, or
+//        from its predecessor in the same process.
 //   AC4. lease_remaining() covers every lease that this keeper has granted, in any incarnation.
 //   AC5. It follows no writer of another history, whatever the epochs say (LI3).
 //   AC6. It promises nothing once it knows that it is retired, unless a later membership has undone that
@@ -69,6 +70,8 @@ class Acceptor {
   void admit();
   // On the operator's word, which may be given for a copy of the disk too. So it does not vouch.
   void admit_on_trust();
+  // AC3. The caller has found all that the predecessor held.
+  void inherit_vote(io::Instant lease_end);
   bool is_trusted() const { return is_trusted_; }
   // The word was for the disk as it was, and must not give up commits that it misses later (EL9).
   void on_caught_up() { is_trusted_ = false; }

@@ -258,7 +258,8 @@ std::string Election::find_objection() const {
   if (const std::string fork = find_fork(); !fork.empty() && !has_word_for_every_disk()) {
     return fmt::format(
         "{}, and {} have gone on without that, so these are former keepers, or old copies. Each of the two "
-        "logs may have commits that the other lacks. To choose one, see docs/guide/operating.md#two-logs",
+        "logs may have commits that the other lacks. To choose one, see "
+        "docs/guide/storage-recovery.md#two-logs",
         fork, fmt::join(membership_.voting_members(), ", "));
   }
   if (!needs_recollections()) return {};

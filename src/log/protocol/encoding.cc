@@ -2,12 +2,14 @@
 
 #include "base/varint.h"
 
-namespace spillway::log::encoding {
+namespace spillway {
 namespace {
 
-// Far beyond any real value, and low enough that no sum of two overflows.
-constexpr uint64_t greatest_number = uint64_t{1} << 59;
-constexpr io::Duration longest_duration = std::chrono::hours(1);
+using log::EpochHistory;
+using log::Lineage;
+using log::Members;
+using log::Membership;
+
 constexpr size_t longest_host_name = 255;
 constexpr size_t longest_signature = 64;
 
@@ -30,22 +32,20 @@ std::vector<EpochHistory::Entry> read_entries(Decoder& in) {
 
 void write_members(Encoder& out, const Members& members) {
   out.put(static_cast<uint8_t>(members.size()));
-  for (const io::Address& member : members) write(out, member);
+  for (const io::Address& member : members) write_field(out, member);
 }
 
 void read_members(Decoder& in, Members& members) {
   members.resize(in.get<uint8_t>());
-  for (io::Address& member : members) read(in, member);
+  for (io::Address& member : members) read_field(in, member);
 }
 
 }  // namespace
 
-void write(Encoder& out, bool value) { out.put(static_cast<uint8_t>(value)); }
-void write(Encoder& out, const std::string& value) { out.put_sized(value); }
-void write(Encoder& out, const io::Address& value) { out.put_sized(value.host).put(value.port); }
-void write(Encoder& out, const Lineage& value) { out.put(value.history).put_vector(value.timelines); }
+void write_field(Encoder& out, const io::Address& value) { out.put_sized(value.host).put(value.port); }
+void write_field(Encoder& out, const Lineage& value) { out.put(value.history).put_vector(value.timelines); }
 
-void write(Encoder& out, const EpochHistory& value) {
+void write_field(Encoder& out, const EpochHistory& value) {
   std::string packed;
   EpochHistory::Entry before{};
   for (const EpochHistory::Entry& entry : value.entries) {
@@ -56,7 +56,7 @@ void write(Encoder& out, const EpochHistory& value) {
   out.put(static_cast<uint32_t>(value.entries.size()) | packed_flag).put_raw(packed);
 }
 
-void write(Encoder& out, const Membership& value) {
+void write_field(Encoder& out, const Membership& value) {
   out.put(value.epoch).put(value.version);
   for (const Members* members : {&value.voters, &value.proposed, &value.incoming})
     write_members(out, *members);
@@ -64,36 +64,34 @@ void write(Encoder& out, const Membership& value) {
   out.put_vector(value.retired).put_sized(value.signature);
 }
 
-void read(Decoder& in, bool& value) { value = in.get<uint8_t>() != 0; }
-void read(Decoder& in, std::string& value) { value = in.get_sized(); }
-
-void read(Decoder& in, io::Address& value) {
+void read_field(Decoder& in, io::Address& value) {
   value.host = in.get_sized();
   value.port = in.get<uint16_t>();
   if (value.host.size() > longest_host_name) in.fail();
 }
 
-void read(Decoder& in, EpochHistory& value) {
+void read_field(Decoder& in, EpochHistory& value) {
   value.entries = read_entries(in);
   if (!value.is_valid()) in.fail();
   if (value.entries.empty()) return;
-  if (raw(value.last_epoch()) > greatest_number || raw(value.entries.back().start) > greatest_number) {
+  if (raw(value.last_epoch()) > greatest_field_number ||
+      raw(value.entries.back().start) > greatest_field_number) {
     in.fail();
   }
 }
 
-void read(Decoder& in, Lineage& value) {
-  value = {in.get<TimelineId>(), in.get_vector<Lineage::Timeline>()};
-  if (value.is_valid() && raw(value.timelines.back().start) <= greatest_number) return;
+void read_field(Decoder& in, Lineage& value) {
+  value = {in.get<log::TimelineId>(), in.get_vector<Lineage::Timeline>()};
+  if (value.is_valid() && raw(value.timelines.back().start) <= greatest_field_number) return;
   value = {};
   in.fail();
 }
 
-void read(Decoder& in, Membership& value) {
-  read(in, value.epoch);
+void read_field(Decoder& in, Membership& value) {
+  read_field(in, value.epoch);
   value.version = in.get<uint64_t>();
   for (Members* members : {&value.voters, &value.proposed, &value.incoming}) read_members(in, *members);
-  if (!value.is_valid() || value.version > greatest_number) return in.fail();
+  if (!value.is_valid() || value.version > greatest_field_number) return in.fail();
   for (const io::Address& seat : value.everyone()) {
     if (const auto id = in.get<NodeId>(); id != no_node) value.ids[seat] = id;
   }
@@ -102,19 +100,4 @@ void read(Decoder& in, Membership& value) {
   if (value.signature.size() > longest_signature) in.fail();
 }
 
-void read(Decoder& in, io::Duration& value) {
-  value = in.get<io::Duration>();
-  if (value < io::Duration::zero() || value > longest_duration) in.fail();
-}
-
-void read(Decoder& in, Epoch& value) {
-  value = in.get<Epoch>();
-  if (raw(value) > greatest_number) in.fail();
-}
-
-void read(Decoder& in, Lsn& value) {
-  value = in.get<Lsn>();
-  if (raw(value) > greatest_number) in.fail();
-}
-
-}  // namespace spillway::log::encoding
+}  // namespace spillway

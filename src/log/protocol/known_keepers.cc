@@ -11,7 +11,7 @@ std::string text_to_sign(Membership membership, ClusterId cluster) {
   membership.signature.clear();
   std::string text = "spillway membership";
   Encoder out(text);
-  encoding::write(out.put(cluster), membership);
+  write_field(out.put(cluster), membership);
   return text;
 }
 

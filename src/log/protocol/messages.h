@@ -1,5 +1,5 @@
 // What writers and keepers say to each other. docs/internals/log-protocol.md explains the exchanges, and
-// log/protocol/encoding.h turns each message's fields() into bytes, in that order.
+// base/fields.h turns each message's fields() into bytes, in that order.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,6 @@
 #include "pgwire/login/authenticator.h"
 
+#include "pgwire/login/nonce.h"
 #include "pgwire/login/scram.h"
 #include "pgwire/wire/failures.h"
 #include "sql/users/accounts.h"
@@ -10,7 +11,6 @@ namespace {
 namespace sqlstate = sql::sqlstate;
 
 constexpr size_t max_response_bytes = 1024;
-constexpr size_t nonce_bytes = 18;
 
 Result<Bytes> ask(Link& link, Authentication step, Bytes challenge, io::Deadline deadline) {
   link.replies().authentication(step, challenge);
@@ -38,7 +38,9 @@ Authenticator::Authenticator(const ServerOptions& options)
       decoy_secret_(options.decoy_secret.empty() ? io::secret_random_bytes(sizeof(io::Digest))
                                                  : options.decoy_secret) {
   if (options.password.empty()) return;
-  administrator_password_ = sql::PasswordVerifier::of(options.password);
+  // All nodes have the same salt, so that one can end a login which another has begun.
+  const sql::PasswordVerifier usual = decoy_for(sql::administrator_name);
+  administrator_password_ = sql::PasswordVerifier::of(options.password, usual.salt, usual.iterations);
   if (is_random_key(options.password)) {
     quick_administrator_password_ =
         sql::PasswordVerifier::of(options.password, administrator_password_->salt, 1);
@@ -112,7 +114,7 @@ void Authenticator::question_stranded_caller(Link& link, const std::string& name
   const Status proof = demand_proof(link, name, password ? *password : decoy_for(name), deadline).status();
   if (!proof.ok() && !proof.is(Code::not_permitted)) return callers.note_no_answer(host, name);
   // A guesser could tell a right password by the lead's moving.
-  if (guesses_.await_turn(host, name, proof.ok()) && proof.ok()) callers.note_proof();
+  if (guesses_.await_turn(host, name, proof.ok()) && proof.ok()) callers.note_proof(host);
 }
 
 bool Authenticator::demands_tls(const Link& link) const {
@@ -129,7 +131,7 @@ sql::PasswordVerifier Authenticator::decoy_for(std::string_view name) const {
 Result<std::string> Authenticator::demand_proof(Link& link, std::string_view name,
                                                 const sql::PasswordVerifier& verifier,
                                                 io::Deadline deadline) const {
-  ScramExchange exchange(verifier, link.certificate_hash(), to_hex(io::secret_random_bytes(nonce_bytes)));
+  ScramExchange exchange(verifier, link.certificate_hash(), nonce_for(link.gateway_socket(), decoy_secret_));
   if (name == sql::administrator_name && quick_administrator_password_) {
     exchange.offer_to_libpq(*quick_administrator_password_);
   }

@@ -29,7 +29,9 @@ bool StrandedCallers::note_caller(std::string_view host, std::string_view user) 
     check = {};
   }
   calls_.add();
-  return io::now() < asks_until_ && calls_.are_both_within(memory_of_callers);
+  const bool is_of_silent_machine =
+      io::now() < asks_silent_machines_until_ && proofs_of_silent_machines_.contains(host);
+  return (io::now() < asks_until_ || is_of_silent_machine) && calls_.are_both_within(memory_of_callers);
 }
 
 Result<std::string> StrandedCallers::find_verifier(const std::string& user) const {
@@ -45,10 +47,12 @@ void StrandedCallers::note_no_answer(std::string_view host, std::string_view use
   health_checks_[hash % health_checks_.size()] = {hash, io::after(memory_of_a_health_check), io::now()};
 }
 
-void StrandedCallers::note_proof() {
+void StrandedCallers::note_proof(const std::string& host) {
   const std::lock_guard lock(mutex_);
   calls_.add();
   proofs_.add();
+  if (const auto own = proofs_of_silent_machines_.find(host); own != proofs_of_silent_machines_.end())
+    own->second.add();
 }
 
 bool StrandedCallers::keep_coming() const {
@@ -64,6 +68,22 @@ bool StrandedCallers::note_deserted_primary(const io::Address& primary, io::Dura
   if (!proofs_.are_both_within(std::min(idle_time, memory_of_callers))) return false;
   stranded_until_ = asks_until_;
   return true;
+}
+
+std::set<std::string> StrandedCallers::note_silent_machines(
+    const io::Address& primary, const std::map<std::string, io::Duration>& idle_times) {
+  const std::lock_guard lock(mutex_);
+  primary_ = primary;
+  asks_silent_machines_until_ = io::after(memory_of_the_primarys_word);
+  std::erase_if(proofs_of_silent_machines_,
+                [&](const auto& each) { return !idle_times.contains(each.first); });
+  std::set<std::string> stranded;
+  for (const auto& [host, idle_time] : idle_times) {
+    if (proofs_of_silent_machines_[host].are_both_within(std::min(idle_time, memory_of_callers)))
+      stranded.insert(host);
+  }
+  if (!stranded.empty()) stranded_until_ = asks_silent_machines_until_;
+  return stranded;
 }
 
 bool StrandedCallers::are_stranded() const {

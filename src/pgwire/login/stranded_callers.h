@@ -2,13 +2,16 @@
 // it.
 //   SC1. Anybody can call a standby, so only a proof counts: a right password, or a gateway's word.
 //   SC2. A standby asks for passwords only while callers keep coming and the primary says that it has no
-//        client. It turns each caller away all the same, and in the same words whatever the password was.
+//        client, or none on the caller's machine. It turns each caller away all the same, and in the same words
+//        whatever the password was.
 #pragma once
 
 #include <array>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "io/network.h"
@@ -32,14 +35,17 @@ class StrandedCallers {
   void note_no_answer(std::string_view host, std::string_view user);
   // For a right password. Also several times a second while a gateway says that its clients wait, and that it
   // reaches no primary.
-  void note_proof();
+  void note_proof(const std::string& host);
 
   // ---- For its node
 
   bool keep_coming() const;
   // The primary's word that it has had no client for so long. True if callers have proved themselves since.
   bool note_deserted_primary(const io::Address& primary, io::Duration idle_time);
-  // Whether that was so a moment ago.
+  // The same for some machines of its clients, by their hosts. Returns those whose callers have proved themselves.
+  std::set<std::string> note_silent_machines(const io::Address& primary,
+                                             const std::map<std::string, io::Duration>& idle_times);
+  // Whether either was so a moment ago.
   bool are_stranded() const;
 
  private:
@@ -62,6 +68,8 @@ class StrandedCallers {
   Events calls_;
   Events proofs_;
   io::Instant asks_until_;
+  std::map<std::string, Events, std::less<>> proofs_of_silent_machines_;
+  io::Instant asks_silent_machines_until_;
   io::Instant stranded_until_;
   std::array<HealthCheck, 256> health_checks_;
 };

@@ -29,6 +29,19 @@ Connection::Connection(Transport& transport, AcknowledgementQueue& acknowledgeme
   responder_.attach(session_, prepared_);
 }
 
+void Connection::resume(Resumed how) {
+  if (const sql::Settings* reported = std::exchange(how.reported, nullptr))
+    responder_.assume_reported(*reported);
+  resumed_ = how;
+}
+
+bool Connection::is_at_rest() {
+  return !has_ended() && !session_.is_in_transaction() && !skipping_to_sync_ && !has_deferred_answers() &&
+         !session_.has_unconfirmed_commit() && transport_.inbox().unread().empty() &&
+         transport_.replies().bytes().empty() && prepared_.is_at_rest() &&
+         !(resumed_ && resumed_->statements_done > 0);
+}
+
 void Connection::greet() {
   if (!resumed_) responder_.reply(sql::Dependency::log).cancel_key(key_);
   if (!resumed_ || resumed_->owes_ready) responder_.send_ready();
@@ -42,10 +55,7 @@ void Connection::note_arrival() {
   responder_.deferred().set_awaits_client(false);
   prefetcher_.note_arrival();
   session_.note_arrival();
-  if (resumed_ && !transport_.inbox().unread().empty()) [[unlikely]] {
-    if (resumed_->is_cancelled) session_.cancel();
-    resumed_.reset();
-  }
+  transport_.note_arrival();
 }
 
 bool Connection::serve_request() {
@@ -156,6 +166,7 @@ void Connection::await_pages() {
   preload_object(record);
   preload();
   session_.preload();
+  transport_.preload_observer();
 }
 
 // False if the next message is for handle().
@@ -261,6 +272,7 @@ sql::Failure Connection::step_of_extended_query(const Message& message) {
     case 'f':  // What was already on its way when a COPY failed.
       return nullptr;
     default:
+      if (!is_amid_request_ && transport_.take_own_message(message)) return nullptr;
       responder_.end(failure(sqlstate::protocol_violation, "invalid frontend message type {}",
                              static_cast<uint8_t>(message.type)));
       return nullptr;
@@ -268,6 +280,10 @@ sql::Failure Connection::step_of_extended_query(const Message& message) {
 }
 
 void Connection::simple_query(Bytes body) {
+  const uint32_t statements_done = resumed_ ? std::exchange(resumed_->statements_done, 0) : 0;
+  query_bytes_ = 1 + sizeof(uint32_t) + body.size();
+  query_encoding_ = settings_.client_encoding();
+  responder_.has_begun_copy_in = false;
   TextRequest request;
   if (!request.decode(body)) return finish_request(malformed("Query"));
   prepared_.close_statement("");
@@ -283,7 +299,7 @@ void Connection::simple_query(Bytes body) {
   }
   // A COPY among its statements reads on, over the bytes of this message.
   query_text_.assign(request.text);
-  finish_request(session_.query(query_text_));
+  finish_request(session_.query(query_text_, statements_done));
   if (query_text_.capacity() > idle_query_capacity) std::string().swap(query_text_);
 }
 

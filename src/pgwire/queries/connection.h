@@ -29,16 +29,24 @@ class Connection {
   Prepared& prepared() { return prepared_; }
   Bytes deferred_replies() const { return responder_.deferred().replies(); }
   bool is_skipping_to_sync() const { return skipping_to_sync_; }
+  // The size of the running query's message. Zero if the rest of that could not be run by itself.
+  size_t query_bytes() const {
+    return responder_.has_begun_copy_in || query_encoding_ != settings_.client_encoding() ? 0 : query_bytes_;
+  }
   bool owes_ready() const { return owes_ready_; }
 
   // Before greet(), for a client whose session was on another connection until now.
   struct Resumed {
     bool skips_to_sync = false;
     bool owes_ready = false;
-    bool has_lost_transaction = false;  // An implicit one.
-    bool is_cancelled = false;          // Its next request.
+    bool has_lost_transaction = false;        // An implicit one.
+    uint32_t statements_done = 0;             // Of its next message, which is a simple query.
+    const sql::Settings* reported = nullptr;  // As its client knows them. Otherwise all are reported again.
   };
-  void resume(Resumed how) { resumed_ = how; }
+  void resume(Resumed how);
+  // Whether it is between transactions and requests, and has said all that it has to say.
+  bool is_at_rest();
+  bool has_reported_settings() const { return responder_.has_reported_settings(); }
 
   // Ends the login.
   void greet();
@@ -100,6 +108,8 @@ class Connection {
   bool owes_ready_ = false;
   bool has_left_ = false;
   std::optional<Resumed> resumed_;
+  size_t query_bytes_ = 0;
+  const sql::Encoding* query_encoding_ = nullptr;
   std::string query_text_;
 };
 

@@ -11,9 +11,12 @@ constexpr size_t crowded_bytes = static_cast<size_t>(MemoryNeed::spillable);
 constexpr io::Duration long_time_in_line = std::chrono::milliseconds(50);
 
 // It waits on its own stack, of which it keeps a page or two, and works on a borrowed one.
-void ConnectionLoop::run(io::StackPool& stacks, txn::FetchQueue& fetches) {
+std::optional<io::Deadline> ConnectionLoop::run(io::StackPool& stacks, txn::FetchQueue& fetches,
+                                                std::optional<size_t>& kept_stack_bytes, Sleep* sleep) {
+  sleep_ = sleep;
   connection_.greet();
-  own_stack_.resize(io::shrink_own_stack());
+  if (!kept_stack_bytes) kept_stack_bytes = io::shrink_own_stack();
+  own_stack_.resize(*kept_stack_bytes);
   reserve_headroom();
   for (Status received;; received = receive()) {
     bool is_queued = false;
@@ -34,9 +37,12 @@ void ConnectionLoop::run(io::StackPool& stacks, txn::FetchQueue& fetches) {
       if (!stacks.try_run(work)) work_on_own_stack(work);
     } while (is_queued);
     if (connection_.has_ended()) break;
+    if (falls_asleep_) return idle_until_;
   }
+  kept_stack_bytes.reset();
   connection_.say_farewell();
   if (session_.has_temporary_tables()) work_on_own_stack([this] { session_.close(); });
+  return std::nullopt;
 }
 
 void ConnectionLoop::serve_requests() {
@@ -85,7 +91,9 @@ Status ConnectionLoop::receive() {
   const io::Deadline deadline = awaits_log_             ? io::recent_time() + AcknowledgementQueue::patience
                                 : patience.count() == 0 ? io::no_deadline
                                                         : io::after(patience);
-  RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline) : deadline));
+  RETURN_IF_ERROR(link_.receive(session_.is_listening() ? next_look_for_notifications(deadline)
+                                : sleep_ != nullptr     ? time_to_fall_asleep(deadline)
+                                                        : deadline));
   session_.begin_request();
   // An open transaction never queues, since it may have locks for which those inside are waiting.
   if (begins_transaction) {
@@ -108,6 +116,14 @@ Status ConnectionLoop::receive() {
     return error(Code::unavailable, "the client has gone");
   }
   return {};
+}
+
+io::Deadline ConnectionLoop::time_to_fall_asleep(io::Deadline end_of_patience) {
+  if (std::exchange(has_tried_to_sleep_, false)) return std::exchange(idle_until_, std::nullopt).value();
+  if (session_.is_in_transaction()) return end_of_patience;
+  const io::Deadline due = io::recent_time() + sleep_->patience();
+  if (due < end_of_patience && !awaits_log_) idle_until_ = end_of_patience;
+  return std::min(due, end_of_patience);
 }
 
 void ConnectionLoop::await_turn() {
@@ -145,11 +161,15 @@ void ConnectionLoop::note_arrival(const Status& received) {
       session_.preload();
     });
     listens_until_.reset();
+    idle_until_.reset();
     connection_.note_arrival();
   } else if (!received.is(Code::timed_out)) {
     connection_.end(link_failure(received));
   } else if (awaits_log_) {
     connection_.send_answers();  // The deadline was that of AQ2.
+  } else if (idle_until_) {
+    has_tried_to_sleep_ = true;
+    falls_asleep_ = link_.is_at_rest() && connection_.is_at_rest() && sleep_->is_possible();
   } else if (listens_until_ && io::now() < *listens_until_) {
     connection_.send_notifications();
   } else {

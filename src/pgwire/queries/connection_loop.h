@@ -15,7 +15,21 @@ class ConnectionLoop {
   ConnectionLoop(Link& link, Turnstile& turnstile, Connection& connection)
       : link_(link), turnstile_(turnstile), connection_(connection), session_(connection.session()) {}
 
-  void run(io::StackPool& stacks, txn::FetchQueue& fetches);
+  // For a session that can do without its task while it is idle.
+  class Sleep {
+   public:
+    // For how long it should first wait for its client.
+    virtual io::Duration patience() const = 0;
+    virtual bool is_possible() = 0;
+
+   protected:
+    ~Sleep() = default;
+  };
+
+  // If it returns since the session should fall asleep, it gives the time at which that has been idle for too long.
+  // `kept_stack_bytes` is empty unless the task's own stack has been shrunk. `sleep` may be null.
+  std::optional<io::Deadline> run(io::StackPool& stacks, txn::FetchQueue& fetches,
+                                  std::optional<size_t>& kept_stack_bytes, Sleep* sleep);
 
  private:
   void serve_requests();
@@ -23,6 +37,7 @@ class ConnectionLoop {
   void reserve_headroom();
   void become_idle();
   Status receive();
+  io::Deadline time_to_fall_asleep(io::Deadline end_of_patience);
   void await_turn();
   io::Deadline next_look_for_notifications(io::Deadline end_of_patience);
   bool has_given_up();
@@ -35,6 +50,10 @@ class ConnectionLoop {
   std::optional<Turnstile::Pass> pass_;
   std::optional<io::UnitOfWork> work_;  // All that has arrived in one piece.
   std::optional<io::Deadline> listens_until_;
+  Sleep* sleep_ = nullptr;
+  std::optional<io::Deadline> idle_until_;  // The end of its patience, if it wakes earlier to fall asleep.
+  bool has_tried_to_sleep_ = false;
+  bool falls_asleep_ = false;
   bool awaits_log_ = false;  // Answers were deferred when it began to wait for its client.
   MemoryReservation own_stack_;
   MemoryReservation headroom_;  // What it has been promised, and has yet to use.

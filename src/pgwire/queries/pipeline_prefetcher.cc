@@ -21,7 +21,7 @@ void PipelinePrefetcher::look_through(Bytes messages) {
   if (!has_fetched_) return;
 
   messages.remove_suffix(rest.size());
-  sql::Pipeline pipeline;
+  sql::Pipeline pipeline = sql::Pipeline::of_hints();
   Bytes last_parse;
   while (const std::optional<Message> message = take_message(messages)) {
     if (message->type == 'P') last_parse = message->body;

@@ -62,6 +62,12 @@ void Prepared::add_statement(std::string_view name, std::shared_ptr<sql::Stateme
   cache(name, std::move(statement));
 }
 
+void Prepared::adopt(std::string_view name, std::shared_ptr<const sql::StatementDefinition> definition) {
+  remove(name);
+  profiles_.change([&](sql::SessionProfile& next) { next.parsed.set(sql::SharedName(name), definition); });
+  profiles_.note_answer();
+}
+
 bool Prepared::remove(std::string_view name) {
   ++version_;
   const bool was_cached = statements_.erase(name) > 0;

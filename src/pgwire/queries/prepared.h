@@ -42,6 +42,11 @@ class Prepared {
   // It changes whenever a statement is replaced or goes.
   uint64_t version() const { return version_; }
   void cache(std::string_view name, std::shared_ptr<sql::Statement> statement);
+  void for_each_planned(auto&& visit) const {
+    for (const auto& [name, statement] : statements_) visit(name, *statement);
+  }
+  // Whether it holds nothing but statements of which the client has heard.
+  bool is_at_rest() const { return closings_.empty() && closed_unheard_.empty() && unannounced_.empty(); }
 
   // The unnamed statement is not in the profile. This is null if there is none, or if it is long.
   const std::shared_ptr<const sql::StatementDefinition>& unnamed();
@@ -53,6 +58,8 @@ class Prepared {
   // For Parse and Close. A Parse closes its name first.
   void close_statement(std::string_view name);
   void add_statement(std::string_view name, std::shared_ptr<sql::Statement> statement);
+  // One of which the client has heard already. It is prepared when it is first used. No reply may be waiting.
+  void adopt(std::string_view name, std::shared_ptr<const sql::StatementDefinition> definition);
   // Unlike a Close, these are undone if their replies are dropped.
   bool deallocate(std::string_view name);
   void deallocate_all();

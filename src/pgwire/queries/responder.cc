@@ -42,6 +42,7 @@ sql::Failure Responder::flush(Moment moment, Transport::Listener listen) {
   if (sql::Failure refusal = confirm()) return refusal;
   prepared_->note_replies_sent(prepared_->mark());
   if (moment == Moment::end_of_round_trip) {
+    if (is_behind_refusal_) look_behind_refusal();
     session_->become_idle();  // AC3.
   } else {
     session_->activity().show_wait(sql::WaitEvent::client_write);
@@ -77,6 +78,7 @@ sql::Failure Responder::confirm_deferred() {
   if (has_ended()) {
     deferred_.drop_all();  // The farewell speaks of them all.
   } else {
+    look_behind_refusal();
     const DeferredAnswers::Losses losses = deferred_.refuse_all(*refusal_, client_encoding());
     if (losses.settings) forget_reported_settings();
     untold_refusal_ = losses.block ? std::make_unique<sql::SqlError>(*refusal_) : nullptr;
@@ -92,7 +94,15 @@ sql::Failure Responder::drop_replies() {
   return std::make_unique<sql::SqlError>(*refusal_);
 }
 
+void Responder::look_behind_refusal() {
+  is_behind_refusal_ = session_->set_behind_refusal(true) && transport_.has_input();
+  session_->set_behind_refusal(is_behind_refusal_);
+}
+
 void Responder::send_error(sql::Failure error) {
+  // What a server cancels because it is standing down must run again on the next primary (N11).
+  if (error && dependency_of(*error) == Dependency::none && !io::is_cancelled())
+    transport_.note_cancellation();
   // The second attempt reports a refusal. That depends on nothing, so it is not refused in turn.
   while (error) error = try_to_send(std::move(error), /*may_defer=*/true);
 }
@@ -125,6 +135,7 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
   } else {
     session_->fail_with(*error);
   }
+  is_behind_refusal_ |= is_refusal(*error);
   reply(dependency).report(Severity::error, *error, settings_.client_encoding());
   // After a refusal the next request may wait seconds for its own.
   const bool defers = may_defer && session_->has_unconfirmed_commit() && !deferred_.empty() &&
@@ -176,6 +187,7 @@ void Responder::end_request() {
   last_completion_.reset();
   deferred_.set_awaits_client(awaits_client);
   deferred_.add(std::exchange(dependency_, Dependency::none), reports_settings);
+  if (is_behind_refusal_) look_behind_refusal();
 }
 
 sql::Failure Responder::send_deferred() {
@@ -226,6 +238,12 @@ bool Responder::report_settings() {
   }
   reported_version_ = settings_.version();
   return replies_.bytes().size() > bytes_before;
+}
+
+void Responder::assume_reported(const sql::Settings& settings) {
+  for (const sql::Parameter& parameter : sql::all_parameters()) {
+    if (parameter.reported) reported_values_.emplace_back(settings.value_of(parameter));
+  }
 }
 
 // Their report has been dropped.
@@ -325,6 +343,7 @@ bool Responder::has_portal(std::string_view name) const {
 }
 
 void Responder::begin_copy_in(size_t columns, bool binary) {
+  has_begun_copy_in = true;
   reply(Dependency::log).begin_copy(CopyDirection::in, columns, binary);
   flush_or_throw();
 }

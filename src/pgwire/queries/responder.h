@@ -14,6 +14,8 @@
 //       give the former client's search path and temporary tables to the next.
 //   O6. The replies to a finished request may wait in DeferredAnswers. If those are refused, so is the request
 //       that is running. If any of them has committed, the connection ends instead.
+//   O7. While storage is away, the requests that were sent before a refusal was heard do not each wait afresh
+//       (W5). A retry, which is sent afterwards, has all its patience.
 #pragma once
 
 #include <algorithm>
@@ -82,6 +84,10 @@ class Responder final : public sql::Client {
   // Those that are due, if the session is between transactions.
   void send_notifications();
 
+  bool has_reported_settings() const { return settings_.version() == reported_version_; }
+  // The client has had a report of these from another Responder.
+  void assume_reported(const sql::Settings& settings);
+
   // The first reason counts. The connection should then call send_farewell(), and nothing else.
   void end(sql::Failure reason);
   bool has_ended() const { return farewell_ != nullptr; }
@@ -104,6 +110,7 @@ class Responder final : public sql::Client {
   bool exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) override;
 
   const sql::Encoding* client_encoding() const { return settings_.client_encoding(); }
+  bool has_begun_copy_in = false;  // The connection resets it.
   bool is_full() const { return replies_.bytes().size() >= flush_bytes; }
 
  private:
@@ -117,6 +124,8 @@ class Responder final : public sql::Client {
   sql::Failure confirm();
   sql::Failure confirm_deferred();
   sql::Failure drop_replies();
+  // O7. Just before the answer to a request leaves, or is deferred.
+  void look_behind_refusal();
   sql::Failure try_to_send(sql::Failure error, bool may_defer);
   void await_copy_data(io::Duration patience);
   void flush_or_throw(Transport::Listener listen = {});
@@ -149,6 +158,7 @@ class Responder final : public sql::Client {
   std::vector<std::optional<std::string>> reported_values_;
   bool is_amid_message_ = false;  // So the client would take anything else for the rest of that.
   bool has_client_ended_stream_ = false;
+  bool is_behind_refusal_ = false;
 };
 
 }  // namespace spillway::pgwire

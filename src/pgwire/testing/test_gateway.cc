@@ -1,5 +1,8 @@
 #include "pgwire/testing/test_gateway.h"
 
+#include "pgwire/trunk/call.h"
+#include "pgwire/trunk/summary.h"
+
 namespace spillway::pgwire {
 
 class TestGateway::ClientSocket final : public io::Socket {
@@ -99,6 +102,14 @@ void TestGateway::fail_over() {
 
 void TestGateway::resume(Stream& stream) {
   if (stream.is_closed) return;
+  if (stream.marked == 0) {
+    stream.sent = 0;
+    send(trunk::Open{.stream = stream.id,
+                     .host = "127.0.0.1",
+                     .reply_limit = reply_window_bytes,
+                     .challenges = stream.replies});
+    return send_requests(stream);
+  }
   stream.request_limit = 0;
   send(trunk::Resume{.stream = stream.id,
                      .state = stream.saved.state(),
@@ -141,7 +152,11 @@ void TestGateway::send_requests(Stream& stream) {
     const Bytes bytes =
         Bytes(stream.requests)
             .substr(stream.sent, std::min(trunk::max_data_bytes, stream.request_limit - stream.sent));
-    send(trunk::Data{stream.id, stream.replies.size(), bytes});
+    std::string call;
+    trunk::put_call(call, bytes);
+    call.size() < std::min(bytes.size(), trunk::max_call_bytes)
+        ? send(trunk::Call{stream.id, stream.replies.size(), call})
+        : send(trunk::Data{stream.id, stream.replies.size(), bytes});
     stream.sent += bytes.size();
     stream.ever_sent = std::max(stream.ever_sent, stream.sent);
   }
@@ -165,6 +180,10 @@ void TestGateway::take(const trunk::PrimaryFrame& frame) {
       stream.key = {static_cast<int32_t>(content.backend_id), static_cast<int32_t>(content.secret)};
     } else if constexpr (std::is_same_v<Frame, trunk::Reply>) {
       stream.replies += content.bytes;
+    } else if constexpr (std::is_same_v<Frame, trunk::Summary>) {
+      CHECK(trunk::expand_summary(content.summary, stream.replies));
+    } else if constexpr (std::is_same_v<Frame, trunk::Hurry>) {
+      ++stream.hurries;
     } else if constexpr (std::is_same_v<Frame, trunk::Mark>) {
       CHECK(content.answered >= stream.answered && stream.saved.apply(content.changes));
       stream.answered = content.answered;
@@ -175,6 +194,8 @@ void TestGateway::take(const trunk::PrimaryFrame& frame) {
     } else if constexpr (std::is_same_v<Frame, trunk::Probe>) {
       if (!is_silent_)
         send(trunk::Silence{stream.id, stream.silence.length_ms, stream.silence.is_despite_probes});
+    } else if constexpr (std::is_same_v<Frame, trunk::Idle>) {
+      if (!is_silent_) send(trunk::Data{stream.id, stream.replies.size(), {}});
     } else {
       if constexpr (std::is_same_v<Frame, trunk::Resumed>) stream.sent = content.from;
       stream.request_limit = content.limit;

@@ -32,6 +32,7 @@ class TestGateway {
     CancelKey key;
     uint64_t kept_from = 0;
     uint64_t cancelled = 0;
+    size_t hurries = 0;
     bool is_copying = false;
     bool is_closed = false;
     trunk::Silence silence;  // What it says when it is probed.

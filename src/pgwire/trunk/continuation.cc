@@ -79,12 +79,15 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   stream.origin.address = ticket->client;
   heard->position = note->durable_end;
   if (has_gone_back(term, *heard)) return give_up(frame, "the database has gone back to an earlier state");
-  if (!frame.is_idle && !(has_rows && outcomes->covers(txn::OutcomeEra{ticket->era})))
-    return in_doubt("the outcome of its last request is no longer kept");
+  // Even an idle session may have been ended so long ago that this is forgotten.
+  if (!has_rows || !outcomes->covers(txn::OutcomeEra{ticket->era}))
+    return give_up(frame, "what became of it is no longer kept");
 
   std::optional<SessionValues> values = values_in(saved, ticket->session, term.signer);
   if (!values) return give_up(frame, "its saved state is not valid");
   continuation = {*ticket, /*is_resumed=*/true, *values, *values, Standing::from_byte(note->standing)};
+  continuation.may_wait = frame.may_wait;
+  continuation.state_bytes = request.state.size();
   continuation.standing.owes_ready &= frame.received == frame.marked;
 
   uint64_t answered = frame.answered;
@@ -97,10 +100,14 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
     if (!replies || !values)
       return in_doubt(
           "its last request has taken effect, wholly or in part, but the replies to that are gone");
+    if (outcome->statements_done > 0 &&
+        (outcome->standing.is_pinned || frame.kept_from + outcome->query_bytes > outcome->answered))
+      return in_doubt("the rest of its last query, after a COMMIT, cannot be run");
     if (outcome->has_lost_unnamed) values->unnamed = nullptr;
     if (const Status sent = stream.write(*replies, io::after(longest_silence)); !sent.ok())
       return not_now(sent);
-    answered = outcome->answered;
+    answered = outcome->answered - outcome->query_bytes;
+    continuation.statements_done = outcome->statements_done;
     continuation.values = *values;
     continuation.standing = outcome->standing;
   } else if (frame.is_copying) {

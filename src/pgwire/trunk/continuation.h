@@ -19,7 +19,10 @@ struct Continuation {
   SessionValues known;   // To the gateway.
   SessionValues values;  // As of the last commit, if the gateway has not heard of that.
   Standing standing;
-  bool is_cancelled = false;  // Its next request.
+  bool is_cancelled = false;     // Its next request.
+  uint32_t statements_done = 0;  // Of its next message.
+  bool may_wait = false;         // As in Resume.
+  size_t state_bytes = 0;        // Of what the gateway has.
 };
 
 // Sends the replies that the client has missed, and asks the gateway for the rest of its messages. A failure is

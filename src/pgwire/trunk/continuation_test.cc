@@ -54,8 +54,8 @@ struct Scene {
 
 // Its table has no unique key but the one that it draws itself, so a double run shows.
 template <typename Story>
-void with_gateway(Story story) {
-  with_server({}, [&](TestServer& server) {
+void with_gateway(Story story, ServerOptions options = {}) {
+  with_server(std::move(options), [&](TestServer& server) {
     Scene scene{server};
     ask(scene.client, "CREATE TABLE t (id serial PRIMARY KEY, n int CHECK (n >= 0))");
     story(scene, scene.client);
@@ -89,6 +89,21 @@ TEST(Continuation, AnIdleSessionKeepsItsIdSettingsStatementsAndCurrval) {
   });
 }
 
+TEST(Continuation, ALabelInAStatementKeepsItsValueWhenThatIsRenamed) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    ask(client, "CREATE TYPE state AS ENUM ('due')");
+    ask(client, "PREPARE p AS SELECT 'due'::state");
+    client.send(parse_message("s", "SELECT 'due'::state") + sync_message);
+    next_answer(client);
+    scene.server.log_in().query(
+        "ALTER TYPE state RENAME VALUE 'due' TO 'late'; ALTER TYPE state ADD VALUE 'due'");
+    scene.gateway.fail_over();
+    client.send(bind_message("", "s") + execute_message() + sync_message);
+    EXPECT_EQ(next_answer(client), "2 D(late) C(SELECT 1) Z(I)");
+    EXPECT_EQ(value_of(client, "EXECUTE p"), "late");
+  });
+}
+
 TEST(Continuation, AStatementWhoseColumnsChangedMeanwhileIsRefused) {
   with_gateway([](Scene& scene, TestClient& client) {
     client.send(parse_message("all", "TABLE t") + sync_message);
@@ -106,6 +121,17 @@ TEST(Continuation, ACommitWhoseAnswerWasLostIsAnsweredAsItRan) {
     scene.gateway.fail_over();
     EXPECT_EQ(next_answer(client), "T D(1) D(2) C(INSERT 0 2) Z(I)");
     EXPECT_EQ(value_of(client, "SELECT lastval(), count(*) FROM t"), "2,2");
+  });
+}
+
+TEST(Continuation, TheUnnamedStatementOfACommitWhoseAnswerWasLostStays) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    scene.send_unheard(run_message("INSERT INTO t (n) VALUES (1)") + sync_message);
+    scene.gateway.fail_over();
+    EXPECT_EQ(next_answer(client), "1 2 C(INSERT 0 1) Z(I)");
+    client.send(bind_message("", "") + execute_message() + sync_message);
+    EXPECT_EQ(next_answer(client), "2 C(INSERT 0 1) Z(I)");
+    EXPECT_EQ(scene.rows(), "2");
   });
 }
 
@@ -237,12 +263,35 @@ TEST(Continuation, WhatTakesEffectApartFromItsTransactionIsNotDoneAgain) {
                            "SELECT pg_create_logical_replication_slot('new', 'pgoutput')"}) {
     with_gateway([&](Scene& scene, TestClient& client) {
       ask(client, "SELECT pg_create_logical_replication_slot('old', 'pgoutput')");
-      scene.send_unheard(query_message(text));
+      scene.send_unheard(query_message(fmt::format("{}, pg_sleep(9)", text)));
       ASSERT_OK(io::sleep_for(1s));
       scene.gateway.fail_over();
       EXPECT_EQ(next_answer(client), "E(FATAL 08007) closed") << text;
     });
+    with_gateway([&](Scene& scene, TestClient& client) {
+      ask(client, "SELECT pg_create_logical_replication_slot('old', 'pgoutput')");
+      scene.send_unheard(query_message(text));
+      ASSERT_OK(io::sleep_for(1s));
+      scene.server.log_in().query("SELECT setval('t_id_seq', 20)");
+      scene.gateway.fail_over();
+      EXPECT_THAT(next_answer(client), testing::EndsWith("C(SELECT 1) Z(I)")) << text;
+      EXPECT_EQ(value_of(client, "SELECT nextval('t_id_seq') > 20"), "t");
+    });
   }
+}
+
+TEST(Continuation, AQueryGoesOnBehindItsLastCommit) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    const std::string put = "BEGIN; INSERT INTO t (n) VALUES (1); COMMIT;";
+    scene.send_unheard(query_message(put + "SELECT 1 FROM pg_sleep(1);" + put +
+                                     "SELECT count(*), now() > '2020-01-01' FROM t, pg_sleep(1)"));
+    for (const io::Duration time : {200ms, 1200ms, 200ms}) {
+      scene.gateway.fail_over();
+      ASSERT_OK(io::sleep_for(time));
+    }
+    const std::string of_put = "C(BEGIN) C(INSERT 0 1) C(COMMIT) ";
+    EXPECT_EQ(next_answer(client), of_put + "T D(1) C(SELECT 1) " + of_put + "T D(2,t) C(SELECT 1) Z(I)");
+  });
 }
 
 TEST(Continuation, ANotificationIsNotSentAgain) {
@@ -320,10 +369,34 @@ TEST(Continuation, ASessionThatHoldsWhatCannotMoveIsClosed) {
   }
 }
 
+TEST(Continuation, ASessionWhoseTemporaryTablesAreGoneGoesOn) {
+  const std::string create = "CREATE TEMP TABLE own (id serial)";
+  for (const auto& [earlier, last] :
+       {std::pair<std::string, std::string>{"SELECT 1", create + " ON COMMIT DROP"},
+        {create + "; INSERT INTO own DEFAULT VALUES", "DROP TABLE own"}}) {
+    SCOPED_TRACE(last);
+    with_gateway([&](Scene& scene, TestClient& client) {
+      TestClient unheard = scene.gateway.log_in();
+      ask(client, earlier);
+      ask(client, last);
+      ask(unheard, earlier);
+      scene.gateway.go_deaf();
+      unheard.send(query_message(last + "; INSERT INTO t (n) VALUES (1)"));
+      ASSERT_OK(io::sleep_for(a_moment));
+      scene.gateway.fail_over();
+      EXPECT_THAT(next_answer(unheard), testing::EndsWith("C(INSERT 0 1) Z(I)"));
+      EXPECT_EQ(value_of(unheard, "SELECT count(*) FROM t"), "1");
+      EXPECT_EQ(ask(client, create), "C(CREATE TABLE) Z(I)");
+      EXPECT_THAT(ask(client, "SELECT currval('own_id_seq')"), testing::HasSubstr("E(ERROR 55000)"));
+      EXPECT_THAT(ask(client, "SELECT lastval()"), testing::HasSubstr("E(ERROR 55000)"));
+    });
+  }
+}
+
 TEST(Continuation, ACommitWhoseRepliesAreNotKnownIsNeitherRunAgainNorAnswered) {
   for (const char* text : {"INSERT INTO t (n) VALUES (1) RETURNING repeat('x', 5000)", "CALL put()",
                            "INSERT INTO t (n) VALUES (1); SET lock_timeout = 3",
-                           "BEGIN; INSERT INTO t (n) VALUES (1); COMMIT; SELECT 1"}) {
+                           "BEGIN; LISTEN news; INSERT INTO t (n) VALUES (1); COMMIT; SELECT 1"}) {
     with_gateway([&](Scene& scene, TestClient& client) {
       ask(client,
           "CREATE PROCEDURE put() LANGUAGE plpgsql AS 'BEGIN INSERT INTO t (n) VALUES (1); COMMIT; END'");
@@ -364,6 +437,153 @@ TEST(Continuation, ARequestThatWasCancelledIsNotRunAgain) {
   });
 }
 
+const std::string slow_insert = query_message("INSERT INTO t (n) SELECT 1 FROM pg_sleep(1)");
+
+std::string signal_to(Scene& scene, std::string_view verb, std::string_view role = "none",
+                      size_t stream = 0) {
+  TestClient direct = scene.server.log_in();
+  ask(direct, fmt::format("SET ROLE {}", role));
+  return value_of(direct,
+                  fmt::format("SELECT pg_{}_backend({})", verb, scene.gateway.stream(stream).key.backend_id));
+}
+
+// Once with a new link to the same primary, and once with a new primary.
+template <typename Story>
+void with_each_break(Story story) {
+  for (const auto mend : {&TestGateway::connect_again, &TestGateway::fail_over}) {
+    SCOPED_TRACE(mend == &TestGateway::fail_over ? "failover" : "new link");
+    with_gateway(
+        [&](Scene& scene, TestClient& client) { story(scene, client, [&] { (scene.gateway.*mend)(); }); });
+  }
+}
+
+// RC4.
+TEST(Continuation, ASessionThatWasTerminatedUnheardNeverGoesOn) {
+  with_each_break([](Scene& scene, TestClient& client, auto come_back) {
+    TestClient bystander = scene.gateway.log_in();
+    scene.send_unheard(query_message("INSERT INTO t (n) VALUES (1)") + slow_insert);
+    EXPECT_EQ(signal_to(scene, "terminate"), "t");
+    come_back();
+    EXPECT_EQ(next_answer(client), "C(INSERT 0 1) Z(I)");
+    EXPECT_EQ(next_answer(client), "E(FATAL 57P01) closed");
+    EXPECT_EQ(value_of(bystander, "SELECT count(*) FROM t, pg_sleep(2)"), "1");
+  });
+}
+
+TEST(Continuation, ATerminationTakesEffectAtOnceButIsNotConfirmedBeforeItIsDurable) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    TestClient direct = scene.server.log_in();
+    scene.stall_log();
+    direct.send(
+        query_message(fmt::format("SELECT pg_terminate_backend({})", scene.gateway.stream().key.backend_id)));
+    EXPECT_EQ(client.replies(a_moment), "E(FATAL 57P01) closed");
+    EXPECT_EQ(direct.replies(500ms), "silence");
+    scene.server.database.storage().resume();
+    EXPECT_EQ(next_answer(direct), "T D(t) C(SELECT 1) Z(I)");
+  });
+}
+
+TEST(Continuation, ASessionThatIsAwayIsEndedByWhoeverHasTheRight) {
+  for (const std::string_view role : {"none", "clerk"}) {
+    with_gateway([&](Scene& scene, TestClient& client) {
+      ask(client, "CREATE ROLE clerk");
+      scene.send_unheard(slow_insert);
+      scene.server.fail_over();
+      EXPECT_EQ(signal_to(scene, "terminate", role), "f");
+      scene.gateway.fail_over();
+      EXPECT_EQ(next_answer(client), role == "clerk" ? "C(INSERT 0 1) Z(I)" : "E(FATAL 57P01) closed");
+    });
+  }
+}
+
+// TK3.
+TEST(Continuation, ASessionThatIsAwayNeverGoesOnInAnotherDatabaseOfTheSameName) {
+  for (const char* making : {"CREATE DATABASE shop", "CREATE DATABASE shop ALIAS_OF spillway"}) {
+    for (const char* removal : {"DROP DATABASE shop WITH (FORCE)", "ALTER DATABASE shop RENAME TO former"}) {
+      with_gateway([&](Scene& scene, TestClient& bystander) {
+        ASSERT_EQ(ask(bystander, making), "C(CREATE DATABASE) Z(I)");
+        TestClient client = scene.gateway.open();
+        ASSERT_EQ(client.log_in("shop", "database"), "ready");
+        scene.gateway.go_deaf();
+        scene.server.fail_over();
+        TestClient direct = scene.server.log_in();
+        ask(direct, removal);
+        ASSERT_EQ(ask(direct, making), "C(CREATE DATABASE) Z(I)");
+        scene.gateway.fail_over();
+        EXPECT_EQ(ask(client, "SELECT 1"), "E(FATAL 57P01) closed") << making << "; " << removal;
+        EXPECT_EQ(value_of(bystander, "SELECT 1"), "1");
+      });
+    }
+  }
+}
+
+TEST(Continuation, ASessionThatHasTimedOutUnheardNeverGoesOn) {
+  for (const char* text :
+       {"SET idle_session_timeout = 50", "SET idle_in_transaction_session_timeout = 50; BEGIN"}) {
+    with_each_break([&](Scene& scene, TestClient& client, auto come_back) {
+      ask(client, text);
+      scene.gateway.go_deaf();
+      ASSERT_OK(io::sleep_for(100ms));
+      come_back();
+      EXPECT_EQ(next_answer(client), "E(FATAL 57P01) closed") << text;
+    });
+  }
+}
+
+TEST(Continuation, OnlyTheRequestWhoseCancellationWasUnheardFailsAgain) {
+  with_each_break([](Scene& scene, TestClient& client, auto come_back) {
+    scene.send_unheard(query_message("SELECT 1") + slow_insert + query_message("SELECT 2"));
+    EXPECT_EQ(signal_to(scene, "cancel"), "t");
+    come_back();
+    EXPECT_EQ(next_answer(client), "T D(1) C(SELECT 1) Z(I)");
+    EXPECT_EQ(next_answer(client), "E(ERROR 57014) Z(I)");
+    EXPECT_EQ(next_answer(client), "T D(2) C(SELECT 1) Z(I)");
+
+    EXPECT_EQ(signal_to(scene, "cancel"), "t");  // It is idle.
+    scene.send_unheard(slow_insert);
+    come_back();
+    EXPECT_EQ(next_answer(client), "C(INSERT 0 1) Z(I)");
+    EXPECT_EQ(scene.rows(), "1");
+  });
+}
+
+// The primary cancels it, and may still have the time to log that as if the client had.
+TEST(Continuation, AStatementThatASwitchoverInterruptsRunsAgain) {
+  for (const char* source : {"pg_sleep(1)", "pg_advisory_xact_lock(1)"}) {
+    for (int earlier_sessions = 0; earlier_sessions < 4; ++earlier_sessions) {
+      with_gateway([&](Scene& scene, TestClient& /*first*/) {
+        for (int count = 0; count < earlier_sessions; ++count) scene.gateway.log_in();
+        TestClient holder = scene.server.log_in();
+        ask(holder, "SELECT pg_advisory_lock(1)");
+        TestClient client = scene.gateway.log_in();
+        client.send(query_message(fmt::format("INSERT INTO t (n) SELECT 1 FROM {}", source)));
+        ASSERT_OK(io::sleep_for(a_moment));
+        scene.server.server->stand_by();
+        ASSERT_OK(io::sleep_for(a_moment));
+        scene.gateway.fail_over();
+        EXPECT_EQ(next_answer(client), "C(INSERT 0 1) Z(I)") << source;
+        EXPECT_EQ(scene.rows(), "1");
+      });
+    }
+  }
+}
+
+TEST(Continuation, AStatementThatHasTimedOutUnheardDoesNotRunAgain) {
+  with_each_break([](Scene& scene, TestClient& client, auto come_back) {
+    ask(client, "SET statement_timeout = 50");
+    TestClient holder = scene.server.log_in();
+    ask(holder, "BEGIN; LOCK t");
+    scene.send_unheard(run_message("INSERT INTO t (n) VALUES (1)") + sync_message +
+                       query_message("INSERT INTO t (n) VALUES (2)"));
+    ASSERT_OK(io::sleep_for(200ms));
+    ask(holder, "COMMIT");
+    come_back();
+    EXPECT_EQ(next_answer(client), "E(ERROR 57014) Z(I)");
+    EXPECT_EQ(next_answer(client), "E(ERROR 57014) Z(I)");
+    EXPECT_EQ(scene.rows(), "0");
+  });
+}
+
 // CO3.
 TEST(Continuation, NoSessionGoesOnInALogThatHasGoneBack) {
   with_gateway([](Scene& scene, TestClient& client) {
@@ -381,7 +601,7 @@ TEST(Continuation, NoSessionGoesOnInALogThatHasGoneBack) {
   });
 }
 
-TEST(Continuation, AfterOutcomesHaveExpiredOnlyAnIdleSessionGoesOn) {
+TEST(Continuation, AfterOutcomesHaveExpiredNoSessionGoesOn) {
   with_gateway([](Scene& scene, TestClient& client) {
     TestClient idle = scene.gateway.log_in();
     scene.send_unheard(query_message("INSERT INTO t (n) VALUES (1)"));
@@ -389,7 +609,8 @@ TEST(Continuation, AfterOutcomesHaveExpiredOnlyAnIdleSessionGoesOn) {
     ASSERT_OK(io::sleep_for(3 * txn::Outcomes::time_to_keep));
     scene.gateway.connect_again();
     EXPECT_EQ(next_answer(client), "E(FATAL 08007) closed");
-    EXPECT_EQ(value_of(idle, "SELECT count(*) FROM t"), "1");
+    EXPECT_EQ(next_answer(idle), "E(FATAL 57P01) closed");
+    EXPECT_EQ(scene.rows(), "1");
   });
 }
 
@@ -461,7 +682,7 @@ std::string random_request(io::Random& random, int number) {
     case 0:
       return query_message(change);
     case 1:
-      return query_message(fmt::format("BEGIN; {}; COMMIT", change));
+      return query_message(fmt::format("BEGIN; {}; COMMIT; {}", change, random.below(2) == 0 ? "" : change));
     case 2:
       return run_message(change) + sync_message;
     case 3:
@@ -481,7 +702,8 @@ std::string random_request(io::Random& random, int number) {
 // With `has_faults`, the client gets its answers through lost batches, lost commits, new links and failovers.
 std::vector<std::string> answers_to_script(uint64_t seed, bool has_faults) {
   std::vector<std::string> answers;
-  with_gateway([&](Scene& scene, TestClient& client) {
+  const bool sleeps_often = has_faults && seed % 2 == 0;
+  const auto story = [&](Scene& scene, TestClient& client) {
     ask(client, "INSERT INTO t (n) VALUES (0)");
     io::Random script(seed);
     io::Random faults(~seed);
@@ -508,12 +730,13 @@ std::vector<std::string> answers_to_script(uint64_t seed, bool has_faults) {
       for (; unanswered > 0; --unanswered) answers.push_back(next_answer(client));
     }
     answers.push_back(ask(client, "SELECT n FROM t"));
-  });
+  };
+  with_gateway(story, {.time_until_dormant = sleeps_often ? 100us : 1s});
   return answers;
 }
 
 TEST(Continuation, NoFaultChangesTheAnswersToWholeTransactions) {
-  for (uint64_t seed = 1; seed <= 12; ++seed)
+  for (uint64_t seed = 1; seed <= 16; ++seed)
     ASSERT_EQ(answers_to_script(seed, true), answers_to_script(seed, false)) << "seed " << seed;
 }
 

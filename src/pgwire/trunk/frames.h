@@ -30,6 +30,7 @@ inline constexpr io::MessageType batch_message = 1;
 // Or it is this empty one: the heartbeat, before any Welcome, of a gateway that has clients and reaches no primary.
 inline constexpr io::MessageType stranded_message = 2;
 inline constexpr size_t max_data_bytes = 64 * KiB;  // In one frame.
+inline constexpr size_t max_challenge_bytes = 2 * KiB;
 inline constexpr size_t max_state_bytes = 4 * MiB;  // Of one session. One that has more cannot be resumed.
 inline constexpr io::ChannelLimits channel_limits{.message_bytes = 16 * MiB, .send_queue_bytes = 4 * MiB};
 // Each end sends a heartbeat once it has sent nothing for so long.
@@ -54,9 +55,11 @@ struct Hello {
   GatewayId gateway{};
   uint16_t index = 0;
   Bytes name{};  // For the log.
+  uint16_t workers =
+      0;  // The gateway's, if it follows placement.h. Otherwise the primary chooses a worker freely.
 
   static auto fields(auto& f) {
-    return std::tie(f.oldest_version, f.newest_version, f.gateway, f.index, f.name);
+    return std::tie(f.oldest_version, f.newest_version, f.gateway, f.index, f.name, f.workers);
   }
 };
 
@@ -68,9 +71,13 @@ struct Open {
   bool is_encrypted = false;
   Bytes certificate_hash{};  // For channel binding. Empty if there is none.
   uint64_t reply_limit = 0;  // As in Credit.
+  // The challenges that it has had in a login on an earlier connection. Its Data begins anew all the same. The
+  // replies go on behind these, if the primary would have said the same.
+  Bytes challenges{};
 
   static auto fields(auto& f) {
-    return std::tie(f.stream, f.host, f.port, f.is_encrypted, f.certificate_hash, f.reply_limit);
+    return std::tie(f.stream, f.host, f.port, f.is_encrypted, f.certificate_hash, f.reply_limit,
+                    f.challenges);
   }
 };
 
@@ -88,10 +95,11 @@ struct Resume {
   bool is_copying = false;  // A CopyInResponse, CopyOutResponse or CopyBothResponse has come since that Mark.
   uint64_t reply_limit = 0;  // As in Credit.
   bool is_idle = false;      // No byte from `answered` on has been sent to any primary.
+  bool may_wait = false;     // Nor has its client any request waiting.
 
   static auto fields(auto& f) {
     return std::tie(f.stream, f.state, f.mark, f.answered, f.marked, f.received, f.kept_from, f.cancelled,
-                    f.is_copying, f.reply_limit, f.is_idle);
+                    f.is_copying, f.reply_limit, f.is_idle, f.may_wait);
   }
 };
 
@@ -102,6 +110,15 @@ struct Data {
   Bytes bytes{};
 
   static auto fields(auto& f) { return std::tie(f.stream, f.received, f.bytes); }
+};
+
+// The same in short (call.h).
+struct Call {
+  StreamId stream{};
+  uint64_t received = 0;
+  Bytes call{};
+
+  static auto fields(auto& f) { return std::tie(f.stream, f.received, f.call); }
 };
 
 // The client will send no more. The answer is Closed, once its session has ended.
@@ -129,6 +146,15 @@ struct Silence {
   bool is_despite_probes = false;
 
   static auto fields(auto& f) { return std::tie(f.stream, f.length_ms, f.is_despite_probes); }
+};
+
+// Directly before the Data of a request that only prepares a statement. It asks for a lease on the schema, and for an
+// offer with that request's Mark (known_statement.h). The primary may leave it unanswered.
+struct Inquire {
+  StreamId stream{};
+  uint64_t request_end = 0;
+
+  static auto fields(auto& f) { return std::tie(f.stream, f.request_end); }
 };
 
 // ---- From either end
@@ -186,6 +212,21 @@ struct Reply {
   static auto fields(auto& f) { return std::tie(f.stream, f.bytes); }
 };
 
+// The same in short (summary.h).
+struct Summary {
+  StreamId stream{};
+  Bytes summary{};
+
+  static auto fields(auto& f) { return std::tie(f.stream, f.summary); }
+};
+
+// Others have queued for the session's locks. Its latest replies and its next request should not wait for theirs.
+struct Hurry {
+  StreamId stream{};
+
+  static auto fields(auto& f) { return std::tie(f.stream); }
+};
+
 // The replies so far are all that there is to say to the client's bytes before `answered`, which the gateway may
 // forget. The session can go on from here.
 struct Mark {
@@ -221,10 +262,17 @@ struct Probe {
   static auto fields(auto& f) { return std::tie(f.stream, f.stops); }
 };
 
+// The session has become dormant. Answer with a Data that has no bytes, so that it can forget its last replies.
+struct Idle {
+  StreamId stream{};
+
+  static auto fields(auto& f) { return std::tie(f.stream); }
+};
+
 // A frame's kind is its place here, so new ones go at the end.
-using GatewayFrame = std::variant<Hello, Open, Resume, Data, Close, Cancel, Silence, Credit>;
-using PrimaryFrame =
-    std::variant<Welcome, Refusal, Admitted, Resumed, Reply, Mark, Closed, Cancelled, Probe, Credit>;
+using GatewayFrame = std::variant<Hello, Open, Resume, Data, Close, Cancel, Silence, Credit, Inquire, Call>;
+using PrimaryFrame = std::variant<Welcome, Refusal, Admitted, Resumed, Reply, Mark, Closed, Cancelled, Probe,
+                                  Credit, Summary, Hurry, Idle>;
 
 // These append to a batch.
 void put_gateway_frame(std::string& batch, const GatewayFrame& frame);

@@ -12,24 +12,27 @@ TEST(Frames, TheirBytesStayAsTheyAre) {
   constexpr StreamId stream{5};
   std::string up;
   for (const GatewayFrame& frame : std::initializer_list<GatewayFrame>{
-           Hello{1, 2, GatewayId{300}, 4, "g"}, Open{stream, "h", 6, true, "c", 7},
+           Hello{1, 2, GatewayId{300}, 4, "g", 3}, Open{stream, "h", 6, true, "c", 7, "r"},
            Resume{stream, "s", "m", 1, 2, 3, 4, 6, true, 7, false}, Data{stream, 1, "d"}, Close{stream, true},
-           Cancel{1, 2, 3}, Silence{stream, 1, true}, Credit{stream, 9}})
+           Cancel{1, 2, 3}, Silence{stream, 1, true}, Credit{stream, 9}, Inquire{stream, 1},
+           Call{stream, 1, "c"}})
     put_gateway_frame(up, frame);
   EXPECT_EQ(to_hex(up),
-            "000102ac02040167"
-            "010501680601016307"
-            "02050173016d0102030406010700"
+            "000102ac0204016703"
+            "0105016806010163070172"
+            "02050173016d010203040601070000"
             "0305010164"
             "040501"
             "05010203"
             "06050101"
-            "070509");
+            "070509"
+            "080501"
+            "0905010163");
   std::string down;
   for (const PrimaryFrame& frame : std::initializer_list<PrimaryFrame>{
            Welcome{1, Epoch{2}, 3}, Refusal{"r"}, Admitted{stream, 1, 2}, Resumed{stream, 1, 2},
            Reply{stream, "r"}, Mark{stream, 1, "n", "c"}, Closed{stream, true}, Cancelled{1},
-           Probe{stream, true}, Credit{stream, 9}})
+           Probe{stream, true}, Credit{stream, 9}, Summary{stream, "s"}, Hurry{stream}, Idle{stream}})
     put_primary_frame(down, frame);
   EXPECT_EQ(to_hex(down),
             "00010203"
@@ -41,7 +44,10 @@ TEST(Frames, TheirBytesStayAsTheyAre) {
             "060501"
             "0701"
             "080501"
-            "090509");
+            "090509"
+            "0a050173"
+            "0b05"
+            "0c05");
   std::string row;
   Outcome{SessionId{1}, 2, true, 3, {.owes_ready = true}, true, "s", "c"}.encode(row);
   EXPECT_EQ(to_hex(row), "010000000000000063730203000000000000000000000000000001000308");

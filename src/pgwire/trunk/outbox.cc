@@ -3,6 +3,9 @@
 #include <mutex>
 
 #include "base/memory_account.h"
+#include "io/tasks/priority.h"
+#include "io/tasks/task.h"
+#include "pgwire/trunk/summary.h"
 
 namespace spillway::pgwire::trunk {
 
@@ -11,9 +14,24 @@ void Outbox::put(const PrimaryFrame& frame) {
   const ChargedTo nobody(nullptr);
   const auto refusal = MemoryRefusal::forbidden();
   if (open_.empty()) has_frames_.wake();
-  if (open_.size() >= batch_bytes && std::holds_alternative<Reply>(frame)) seal();
   put_primary_frame(open_, frame);
   if (open_.size() >= channel_limits.message_bytes / 2) seal();  // Many sessions have sent large states.
+}
+
+void Outbox::put_replies(StreamId stream, Bytes replies) {
+  constexpr size_t most_bytes_to_summarise = 4 * KiB;  // Longer ones are mostly rows.
+  const ChargedTo nobody(nullptr);
+  const auto refusal = MemoryRefusal::forbidden();
+  if (open_.size() >= batch_bytes) seal();
+  if (replies.size() > most_bytes_to_summarise) return put(Reply{stream, replies});
+  summary_.clear();
+  put_summary(summary_, replies);
+  put(Summary{stream, summary_});
+}
+
+void Outbox::hurry(StreamId stream) {
+  put(Hurry{stream});
+  is_hurried_.wake();
 }
 
 void Outbox::put_probe(Probe probe) {
@@ -29,15 +47,30 @@ void Outbox::seal() {
   ++batch_number_;
 }
 
-void Outbox::run(io::Channel& channel, absl::FunctionRef<void()> on_room) {
-  // It does not wait for the end of the turn, since the channel does that.
-  while (!has_frames_.wait(io::after(heartbeat_interval)).is(Code::cancelled)) {
+void Outbox::send_hurried_batches(io::Channel& channel) {
+  io::set_hurried(true);
+  // Unbounded: it waits for work.
+  while (is_hurried_.wait(io::no_deadline).ok()) {
+    is_hurried_.reset();
+    if (open_.empty() || !sealed_.empty() || !channel.try_send({.type = batch_message, .payload = open_}))
+      continue;
+    open_.clear();
+    ++batch_number_;
+  }
+}
+
+void Outbox::run(io::WorkerSet& workers, io::Channel& channel, absl::FunctionRef<void()> on_room) {
+  channel.hurry();
+  io::TaskGroup express(workers);
+  express.spawn([&] { send_hurried_batches(channel); });
+  for (Status woken; !(woken = has_frames_.wait(io::after(heartbeat_interval))).is(Code::cancelled);) {
+    io::yield_until_end_of_turn();
     std::unique_lock lock(latch_);
     const std::vector<Probe> probes = std::exchange(probes_, {});
     lock.unlock();
     for (const Probe& probe : probes) put(probe);
     has_frames_.reset();
-    seal();
+    if (!open_.empty() || !woken.ok()) seal();
     while (!sealed_.empty()) {
       // Unbounded: the trunk closes the channel of a gateway that has long been silent.
       if (!channel.send({.type = batch_message, .payload = sealed_.front()}, io::no_deadline).ok()) return;

@@ -2,6 +2,7 @@
 // to the trunk's worker, but for the methods that say otherwise. Streams keep it alive beyond the trunk.
 //   TO1. Frames that a task puts without suspending are in one batch, unless they are replies of great size (TF2).
 //   TO2. It holds about `most_bytes` at most, beside frames that need no room, of which each stream has few.
+//   TO3. A batch leaves at the end of the worker's turn, or as soon as a task that has hurried it suspends.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -20,6 +21,8 @@ namespace spillway::pgwire::trunk {
 class Outbox {
  public:
   void put(const PrimaryFrame& frame);
+  void put_replies(StreamId stream, Bytes replies);
+  void hurry(StreamId stream);  // TO3.
   // From any thread, and in no order with the other frames.
   void put_probe(Probe probe);
   // It rises whenever a batch is complete.
@@ -29,7 +32,7 @@ class Outbox {
   bool is_empty() const { return open_.empty() && sealed_bytes_ == 0; }
 
   // A task runs this until it is cancelled or the channel fails. It also sends the heartbeats.
-  void run(io::Channel& channel, absl::FunctionRef<void()> on_room);
+  void run(io::WorkerSet& workers, io::Channel& channel, absl::FunctionRef<void()> on_room);
   // From now on frames are dropped.
   void close();
 
@@ -42,14 +45,17 @@ class Outbox {
   static constexpr size_t most_bytes = 1 * MiB;
 
   void seal();
+  void send_hurried_batches(io::Channel& channel);
 
   std::string open_;
-  std::string spare_;  // For the room that it has.
+  std::string spare_;    // For the room that it has.
+  std::string summary_;  // Likewise.
   std::deque<std::string> sealed_;
   size_t sealed_bytes_ = 0;
   uint64_t batch_number_ = 0;
   bool is_closed_ = false;
   io::Wakeup has_frames_;
+  io::Wakeup is_hurried_;
   std::atomic<io::Instant> last_heard_ = io::now();
   Latch latch_;
   std::vector<Probe> probes_;

@@ -3,6 +3,7 @@
 //
 //   Bytes  Field
 //   8      The session
+//   8      Only with rest_flag: the size of the query, and the statements that it has run
 //          The changes, then the summary
 //   16     Answered and replied, a byte of each in turn, from the lowest
 //   2      The size of the changes
@@ -17,21 +18,24 @@
 namespace spillway::pgwire::trunk {
 namespace {
 
-constexpr size_t fixed_bytes = 28;
 constexpr uint8_t answer_flag = 1;
 constexpr uint8_t unnamed_flag = 2;
+constexpr uint8_t rest_flag = 4;
 
 }  // namespace
 
 void Outcome::encode(std::string& row) const {
   const auto flags =
-      static_cast<uint8_t>((has_answer ? answer_flag : 0) | (has_lost_unnamed ? unnamed_flag : 0));
+      static_cast<uint8_t>((has_answer ? answer_flag : 0) | (has_lost_unnamed ? unnamed_flag : 0) |
+                           (statements_done > 0 ? rest_flag : 0));
   std::array<uint8_t, 2 * sizeof answered> offsets{};
   for (size_t byte = 0; byte < sizeof answered; ++byte) {
     offsets[2 * byte] = static_cast<uint8_t>(answered >> 8 * byte);
     offsets[2 * byte + 1] = static_cast<uint8_t>(replied >> 8 * byte);
   }
-  Encoder(row).put(session).put_raw(changes).put_raw(summary).put(offsets);
+  Encoder(row).put(session);
+  if (statements_done > 0) Encoder(row).put(query_bytes).put(statements_done);
+  Encoder(row).put_raw(changes).put_raw(summary).put(offsets);
   Encoder(row).put(static_cast<uint16_t>(changes.size())).put(flags).put(standing.to_byte());
 }
 
@@ -39,7 +43,14 @@ std::optional<Outcome> Outcome::decode(Bytes row) {
   if (row.size() < fixed_bytes) return std::nullopt;
   Decoder in(row);
   Outcome outcome{.session = in.get<SessionId>()};
-  const Bytes both = in.get_raw(row.size() - fixed_bytes);
+  size_t size = row.size() - fixed_bytes;
+  if ((row[row.size() - 2] & rest_flag) != 0) {
+    if (size < 2 * sizeof(uint32_t)) return std::nullopt;
+    size -= 2 * sizeof(uint32_t);
+    outcome.query_bytes = in.get<uint32_t>();
+    outcome.statements_done = in.get<uint32_t>();
+  }
+  const Bytes both = in.get_raw(size);
   for (size_t byte = 0; byte < sizeof answered; ++byte) {
     outcome.answered |= uint64_t{in.get<uint8_t>()} << 8 * byte;
     outcome.replied |= uint64_t{in.get<uint8_t>()} << 8 * byte;

@@ -11,6 +11,7 @@ namespace spillway::pgwire::trunk {
 
 struct Outcome {
   static constexpr size_t max_bytes = 3 * KiB;
+  static constexpr size_t fixed_bytes = 28;
 
   // It appends to `row`.
   void encode(std::string& row) const;
@@ -25,6 +26,9 @@ struct Outcome {
   bool has_lost_unnamed = false;  // The gateway may have an older unnamed statement than the session had.
   Bytes summary;                  // Of the replies before `replied` that the gateway may lack (summary.h).
   Bytes changes;                  // Those that the gateway may lack.
+  // If that message is a simple query with statements left: its size, and how many it has run.
+  uint32_t query_bytes = 0;
+  uint32_t statements_done = 0;
 };
 
 }  // namespace spillway::pgwire::trunk

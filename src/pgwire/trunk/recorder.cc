@@ -3,7 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/memory_account.h"
+#include "base/preload.h"
 #include "pgwire/trunk/fields.h"
+#include "pgwire/trunk/known_statement.h"
 #include "pgwire/trunk/outcome.h"
 #include "pgwire/trunk/summary.h"
 #include "pgwire/trunk/trunk.h"
@@ -16,6 +18,8 @@ namespace sqlstate = sql::sqlstate;
 
 // The rest is for the ticket, the unnamed statement and currval.
 constexpr int64_t most_profile_bytes = max_state_bytes / 4 * 3;
+// An adoption cannot be refused, so it must stay far from the limits on names and memory.
+constexpr int64_t most_bytes_to_adopt_more = 32 * KiB;
 constexpr size_t most_sequences = 10'000;
 constexpr size_t most_replies_to_summarise = 12 * KiB;
 // No switchover waits for a transaction that has taken longer already.
@@ -23,8 +27,8 @@ constexpr io::Duration long_transaction = std::chrono::seconds(5);
 
 }  // namespace
 
-Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection,
-                   const Continuation& continuation)
+Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection, SessionValues values,
+                   const Memento& memento)
     : OutcomeSource(*stream.trunk().outcomes(), raw(stream.id())),
       stream_(stream),
       transport_(transport),
@@ -32,20 +36,30 @@ Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection,
       session_(connection.session()),
       term_(stream.trunk().term()),
       outcomes_(stream.trunk().outcomes()),
-      id_(continuation.ticket.session),
-      gathered_(continuation.known) {
+      id_(memento.id),
+      scope_at_login_(memento.scope_at_login),
+      gathered_(std::move(values)),
+      state_bytes_(memento.state_bytes),
+      shows_scope_(memento.shows_scope),
+      last_checkpoint_(stream.reply_offset(), stream.read_offset(), Standing().to_byte()),
+      unheard_(memento.unheard ? *memento.unheard : Unheard()) {
   CHECK(!stream.is_detached());
+  stream.set_owner(this);
+  transport.set_observer(this);
+  txn::set_outcome_source(session_.transaction(), this);
+}
+
+Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection,
+                   const Continuation& continuation)
+    : Recorder(stream, transport, connection, continuation.known,
+               {.id = continuation.ticket.session, .scope_at_login = scope_at_login(continuation.ticket)}) {
   Ticket ticket = continuation.ticket;
   ticket.era = raw(era());
   put_ticket(next_changes_, ticket, term_.signer);
   put_timeline(next_changes_, term_.lineage);
-  std::string all;
-  state_bytes_ = put_profile(all, {}, *gathered_.profile, id_, term_.signer);
-  stream.set_owner(this);
+  state_bytes_ = static_cast<int64_t>(continuation.state_bytes);
   if (!continuation.is_resumed)
     stream.note_login(static_cast<uint32_t>(ticket.key.backend_id), static_cast<uint32_t>(ticket.key.secret));
-  transport.set_observer(this);
-  txn::set_outcome_source(session_.transaction(), this);
 }
 
 Recorder::~Recorder() {
@@ -57,8 +71,9 @@ Recorder::~Recorder() {
 sql::Failure Recorder::restore(const Continuation& continuation) {
   using enum Standing::Transaction;
   const Standing& standing = continuation.standing;
-  if (sql::Failure failed = session_.restore(*continuation.values.profile, continuation.values.sequences))
-    return failed;
+  const SessionValues& values = continuation.values;
+  if (sql::Failure ended = heed_stops(continuation)) return ended;
+  if (sql::Failure failed = session_.restore(*values.profile, values.sequences, values.traces)) return failed;
   if (!term_.engine.may_begin_with_role_of(connection_.settings()))
     return failure(sqlstate::admin_shutdown,
                    "terminating connection because its user has lost the role that it had set");
@@ -67,12 +82,78 @@ sql::Failure Recorder::restore(const Continuation& continuation) {
             session_.begin_lost_block(standing.modes, /*is_told=*/standing.transaction == failed_block))
       return failed;
   }
-  connection_.prepared().restore_unnamed(continuation.values.unnamed);
+  connection_.prepared().restore_unnamed(values.unnamed);
   connection_.resume({.skips_to_sync = standing.skips_to_sync,
                       .owes_ready = standing.owes_ready,
                       .has_lost_transaction = standing.transaction == implicit,
-                      .is_cancelled = continuation.is_cancelled});
+                      .statements_done = continuation.statements_done});
   return nullptr;
+}
+
+// RC4.
+sql::Failure Recorder::heed_stops(const Continuation& continuation) {
+  const sql::Activity& activity = connection_.session().activity();
+  Result<sql::Stop> stop = term_.engine.stops().find(activity.backend_id());
+  if (!stop.ok())
+    return failure(sqlstate::admin_shutdown,
+                   "terminating connection because its session may have been ended");
+  const auto has_right = [&](const std::string& role) {
+    return term_.engine.may_stop(role, activity.user());
+  };
+  if (stop->has_ended || std::ranges::any_of(stop->ended_by, has_right))
+    return failure(sqlstate::admin_shutdown, "terminating connection because its session has been ended");
+
+  const uint64_t from = stream_.read_offset();
+  if (continuation.is_cancelled) cancels_.push_back(from);
+  for (const auto& [begin, end] : stop->cancelled) {
+    if (end > from) cancels_.push_back(std::max(begin, from));
+  }
+  std::ranges::sort(cancels_, std::greater());
+  split_before_next_cancel();
+  return nullptr;
+}
+
+// A request that is to be cancelled arrives apart from those before it.
+void Recorder::split_before_next_cancel() {
+  for (const uint64_t begin : cancels_) {
+    if (begin > stream_.read_offset()) stream_.split_reads_at(begin);
+  }
+}
+
+void Recorder::note_arrival() {
+  if (cancels_.empty() || cancels_.back() >= stream_.read_offset()) [[likely]] {
+    return;
+  }
+  std::erase_if(cancels_, [this](uint64_t begin) { return begin < stream_.read_offset(); });
+  split_before_next_cancel();
+  connection_.session().cancel();
+}
+
+void Recorder::note_cancellation() {
+  term_.engine.stops().note_cancel(connection_.session().activity().backend_id(),
+                                   {stream_.request_under_way().begin, consumed()});
+}
+
+bool Recorder::is_at_rest() {
+  note_progress();
+  return last_checkpoint_ ==
+             std::tuple(stream_.reply_offset(), stream_.read_offset(), Standing().to_byte()) &&
+         knows_offsets() && next_changes_.empty() && cancels_.empty() && stream_.is_at_rest() &&
+         session_.can_drop_plans();
+}
+
+Recorder::Memento Recorder::memento() {
+  const bool has_unheard = gateway_may_lack(unheard_.of_profile) || gateway_may_lack(unheard_.of_unnamed) ||
+                           gateway_may_lack(unheard_.of_sequences);
+  return {id_, scope_at_login_, shows_scope_, state_bytes_,
+          has_unheard ? std::make_unique<Unheard>(unheard_) : nullptr};
+}
+
+void Recorder::preload() const {
+  preload_object(*this);
+  preload_object(stream_);
+  preload_buffer(summary_, cache_line_bytes);
+  preload_buffer(row_, cache_line_bytes);
 }
 
 Standing Recorder::standing() const {
@@ -95,38 +176,79 @@ void Recorder::gather_changes() {
   const auto refusal = MemoryRefusal::forbidden();
   const size_t bytes_before = next_changes_.size();
   const sql::ProfileHistory::Pointer& profile = connection_.session().profiles().shared();
-  if (profile != gathered_.profile) [[unlikely]] {
+  if (profile != gathered_.profile || session_.is_outdated(gathered_.traces)) [[unlikely]] {
     state_bytes_ += put_profile(next_changes_, *gathered_.profile, *profile, id_, term_.signer);
-    gathered_.profile = profile;
-    if (next_changes_.size() > bytes_before) {
-      if (!gateway_may_lack(of_profile_)) profile_changes_.clear();
-      if (profile_changes_.size() <= Outcome::max_bytes)
-        profile_changes_.append(next_changes_, bytes_before, Outcome::max_bytes + 1);
-      of_profile_.offset = Change::at_next_checkpoint;
+    if (profile->settings != gathered_.profile->settings) shows_scope_.reset();
+    const sql::ProfileHistory::Pointer before = std::exchange(gathered_.profile, profile);
+    if (session_.is_outdated(gathered_.traces)) {
+      const sql::SessionTraces earlier = std::exchange(gathered_.traces, session_.traces());
+      state_bytes_ += put_traces(next_changes_, earlier, gathered_.traces, id_, term_.signer);
     }
+    if (next_changes_.size() > bytes_before) {
+      if (!gateway_may_lack(unheard_.of_profile)) unheard_.profile_changes.clear();
+      if (unheard_.profile_changes.size() <= Outcome::max_bytes)
+        unheard_.profile_changes.append(next_changes_, bytes_before, Outcome::max_bytes + 1);
+      unheard_.of_profile.offset = Change::at_next_checkpoint;
+    }
+    if (stream_.wants_offer_at(consumed())) offer_statement(*before, *profile);
   }
   if (const Definition& unnamed = connection_.prepared().unnamed(); unnamed != gathered_.unnamed) {
     put_unnamed(next_changes_, unnamed.get(), id_, term_.signer);
     gathered_.unnamed = unnamed;
-    of_unnamed_.offset = Change::at_next_checkpoint;
+    unheard_.of_unnamed.offset = Change::at_next_checkpoint;
   }
   if (session_.update(gathered_.sequences)) {
     put_sequences(next_changes_, gathered_.sequences);
-    of_sequences_.offset = Change::at_next_checkpoint;
+    unheard_.of_sequences.offset = Change::at_next_checkpoint;
   }
   has_too_much_state_ = state_bytes_ > most_profile_bytes || next_changes_.size() > max_state_bytes ||
                         gathered_.sequences.current.size() > most_sequences;
   if (has_too_much_state_) next_changes_ = {};
 }
 
+// The gateway uses it only if the request has had no error, and so has been confirmed.
+void Recorder::offer_statement(const sql::SessionProfile& before, const sql::SessionProfile& after) {
+  after.parsed.for_each_difference(before.parsed, [&](const sql::SharedName& name, const Definition* /*old*/,
+                                                      const Definition* now) {
+    const auto* const statement = connection_.prepared().statement(name.view());
+    if (now == nullptr || statement == nullptr || !(*statement)->plan().is_reusable || (*now)->literal_time)
+      return;
+    if (const std::string token = token_for(**now, scope(), term_.signer); token.size() <= max_token_bytes)
+      SavedSession::put_change(next_changes_, offer_entry, token);
+  });
+}
+
+void Recorder::show_scope(bool is_pinned) {
+  const bool shows = !is_pinned && state_bytes_ <= most_bytes_to_adopt_more;
+  if (std::exchange(shows_scope_, shows) == shows) return;
+  const auto refusal = MemoryRefusal::forbidden();
+  SavedSession::put_change(next_changes_, scope_entry, shows ? bytes_of(scope()) : Bytes());
+}
+
+bool Recorder::take_own_message(const Message& message) {
+  if (message.type != Adoption::message_type || connection_.session().is_in_transaction() ||
+      connection_.has_deferred_answers() || state_bytes_ > 2 * most_bytes_to_adopt_more) {
+    return false;
+  }
+  const auto refusal = MemoryRefusal::forbidden();  // KS2.
+  const std::optional<Adoption> adoption = Adoption::decode(message.body);
+  if (!adoption || message.body.size() > 2 * max_token_bytes) return false;
+  Definition definition = definition_in(adoption->token, scope(), term_.signer);
+  if (!definition) return false;
+  connection_.prepared().adopt(adoption->name, std::move(definition));
+  return true;
+}
+
 void Recorder::note_progress() {
   if (!transport_.replies().bytes().empty() || !knows_offsets() || connection_.has_ended()) return;  // RC1.
   gather_changes();
+  const Standing now = standing();
+  show_scope(now.is_pinned);
   const std::tuple place(stream_.reply_offset() + connection_.deferred_replies().size(), consumed(),
-                         standing().to_byte());
+                         now.to_byte());
   if (place == std::exchange(last_checkpoint_, place) && next_changes_.empty()) return;
   const auto& [replied, answered, how] = place;
-  for (Change* change : {&of_profile_, &of_unnamed_, &of_sequences_}) {
+  for (Change* change : {&unheard_.of_profile, &unheard_.of_unnamed, &unheard_.of_sequences}) {
     if (change->offset == Change::at_next_checkpoint) change->offset = replied;
   }
   stream_.add_checkpoint({replied, answered, how, std::exchange(next_changes_, {})});
@@ -137,8 +259,13 @@ void Recorder::note_failure(const sql::SqlError& failure) {
   last_checkpoint_ = {};
   summary_end_ = 0;
   next_changes_.insert(0, stream_.drop_checkpoints());
-  for (Change* change : {&of_profile_, &of_unnamed_, &of_sequences_}) {
+  for (Change* change : {&unheard_.of_profile, &unheard_.of_unnamed, &unheard_.of_sequences}) {
     if (gateway_may_lack(*change)) change->offset = Change::at_next_checkpoint;
+  }
+  if (!failure.raised_code && (failure.state == sqlstate::idle_session_timeout ||
+                               failure.state == sqlstate::idle_in_transaction_session_timeout)) {
+    term_.engine.stops().note_end(connection_.session().activity().backend_id(),
+                                  sql::Stops::Importance::usual);
   }
   const bool concerns_node =
       failure.state == sqlstate::transaction_resolution_unknown || failure.state == sqlstate::admin_shutdown;
@@ -165,7 +292,7 @@ bool Recorder::deserves_patience() const {
 // A Mark that came later than the reply before it is acknowledged only by a later reply.
 bool Recorder::gateway_may_lack(Change& change) const {
   const uint64_t acknowledged = stream_.acknowledged();
-  if (change.offset < acknowledged || (change.offset == acknowledged && changes_known_from_ == acknowledged))
+  if (change.offset < acknowledged || (change.offset == acknowledged && unheard_.known_from == acknowledged))
     change.offset = Change::never;
   return change.offset != Change::never;
 }
@@ -185,9 +312,11 @@ Bytes Recorder::outcome() {
 void Recorder::summarise_placed_replies() {
   const Bytes sent = stream_.recent_replies();
   const uint64_t begin = stream_.reply_offset() - sent.size();
+  const bool is_half_needless = 2 * begin >= summary_begin_ + summary_end_ && begin <= stream_.acknowledged();
   const bool is_mostly_needless =
-      begin + begin >= summary_begin_ + summary_end_ && begin <= stream_.acknowledged();
-  if (summary_end_ <= begin || is_mostly_needless || summary_.size() > Outcome::max_bytes) {
+      4 * begin >= summary_begin_ + 3 * summary_end_ && begin <= stream_.acknowledged();
+  if (summary_end_ <= begin || is_mostly_needless || summary_.size() > Outcome::max_bytes ||
+      (is_half_needless && summary_.size() > Outcome::max_bytes / 4)) {
     summary_.clear();
     summary_begin_ = summary_end_ = begin;
   }
@@ -203,6 +332,11 @@ void Recorder::summarise_placed_replies() {
 bool Recorder::write_answer(Outcome outcome) {
   const sql::CommitAnswer* const answer = session_.answer_of_commit();
   if (answer == nullptr || !knows_offsets()) return false;
+  if (answer->statements_done > 0) {
+    outcome.statements_done = answer->statements_done;
+    outcome.query_bytes = static_cast<uint32_t>(connection_.query_bytes());
+    if (outcome.query_bytes == 0) return false;
+  }
   gather_changes();
   if (has_too_much_state_) return false;
 
@@ -216,8 +350,17 @@ bool Recorder::write_answer(Outcome outcome) {
   put_summary(summary_, unsent);
   put_summary(summary_, completion.bytes());
 
-  std::string changes = gateway_may_lack(of_profile_) ? profile_changes_ : std::string();
-  if (gateway_may_lack(of_sequences_)) put_sequences(changes, gathered_.sequences);
+  std::string changes = gateway_may_lack(unheard_.of_profile) ? unheard_.profile_changes : std::string();
+  if (gateway_may_lack(unheard_.of_sequences)) put_sequences(changes, gathered_.sequences);
+  if (gateway_may_lack(unheard_.of_unnamed)) {
+    const size_t bytes_before = changes.size();
+    outcome.has_lost_unnamed = !gathered_.unnamed || gathered_.unnamed->text.size() > Outcome::max_bytes;
+    if (!outcome.has_lost_unnamed) put_unnamed(changes, gathered_.unnamed.get(), id_, term_.signer);
+    if (changes.size() + summary_.size() + Outcome::fixed_bytes > Outcome::max_bytes) {
+      changes.resize(bytes_before);  // The replies matter more.
+      outcome.has_lost_unnamed = true;
+    }
+  }
 
   outcome.has_answer = true;
   outcome.replied = summary_end_ + unsent.size() + completion.bytes().size();
@@ -226,7 +369,6 @@ bool Recorder::write_answer(Outcome outcome) {
     outcome.standing.transaction = Standing::Transaction::block;
     outcome.standing.modes = session_.modes_to_chain(/*commits=*/true);
   }
-  outcome.has_lost_unnamed = gateway_may_lack(of_unnamed_);
   outcome.summary = summary_;
   outcome.changes = changes;
   outcome.encode(row_);

@@ -5,6 +5,8 @@
 //        says that it has not. So it covers the earlier requests that are in flight, the failed ones too.
 //   RC3. A client is never told that this node has lost the lead or the fate of a commit, since its gateway can
 //        find out more. The stream is detached instead.
+//   RC4. No session goes on that has been ended for good, and no request runs again that was cancelled or has timed
+//        out (sql/activity/stops.h).
 #pragma once
 
 #include <string>
@@ -20,16 +22,6 @@ namespace spillway::pgwire::trunk {
 
 class Recorder final : private Transport::Observer, private Stream::Owner, private txn::OutcomeSource {
  public:
-  // The stream is not detached, and the connection has served nothing yet. Both must outlive it.
-  Recorder(Stream& stream, Transport& transport, Connection& connection, const Continuation& continuation);
-  Recorder(const Recorder&) = delete;
-  Recorder& operator=(const Recorder&) = delete;
-  ~Recorder() override;
-
-  // Gives the connection the state of the session that it continues. A failure is the client's farewell.
-  [[nodiscard]] sql::Failure restore(const Continuation& continuation);
-
- private:
   // Where in the replies the last change of some kind was made.
   struct Change {
     static constexpr uint64_t never = 0;
@@ -38,12 +30,57 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
     uint64_t offset = never;
   };
 
+  // The changes that the gateway may lack.
+  struct Unheard {
+    Change of_profile;
+    Change of_unnamed;
+    Change of_sequences;
+    uint64_t known_from = 0;
+    std::string profile_changes;  // As long as they fit into an outcome.
+  };
+
+  // What a dormant session keeps of it, beside its values.
+  struct Memento {
+    SessionId id{};
+    Scope scope_at_login{};
+    std::optional<bool> shows_scope;
+    int64_t state_bytes = 0;
+    std::unique_ptr<Unheard> unheard;  // Null if there are none.
+  };
+
+  // The stream is not detached, and the connection has served nothing yet. Both must outlive it.
+  Recorder(Stream& stream, Transport& transport, Connection& connection, const Continuation& continuation);
+  // For a connection that has been given those values.
+  Recorder(Stream& stream, Transport& transport, Connection& connection, SessionValues values,
+           const Memento& memento);
+  Recorder(const Recorder&) = delete;
+  Recorder& operator=(const Recorder&) = delete;
+  ~Recorder() override;
+
+  // Gives the connection the state of the session that it continues. A failure is the client's farewell.
+  [[nodiscard]] sql::Failure restore(const Continuation& continuation);
+
+  void cancel_next_request() { cancels_.push_back(stream_.read_offset()); }
+
+  Stream& stream() const { return stream_; }
+  // Whether the session holds nothing but its values, and its last Mark has left. The next two are only for then.
+  bool is_at_rest();
+  const SessionValues& values() const { return gathered_; }
+  Memento memento();
+
+ private:
   void note_progress() override;
   void note_failure(const sql::SqlError& failure) override;
+  void note_cancellation() override;
+  void note_arrival() override;
+  sql::Failure heed_stops(const Continuation& continuation);
+  void split_before_next_cancel();
+  void preload() const override;
+  bool take_own_message(const Message& message) override;
 
   void on_detached() override { connection_.session().terminate(); }
   std::string note_for(uint8_t standing) const override;
-  void on_changes_sent(uint64_t known_from) override { changes_known_from_ = known_from; }
+  void on_changes_sent(uint64_t known_from) override { unheard_.known_from = known_from; }
   bool is_between_transactions() const override;
   bool deserves_patience() const override;
 
@@ -53,6 +90,9 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   uint64_t consumed() const { return stream_.read_offset() - transport_.inbox().unread().size(); }
   Standing standing() const;
   void gather_changes();
+  Scope scope() const { return scope_of(scope_at_login_, connection_.session().profiles().present()); }
+  void show_scope(bool is_pinned);
+  void offer_statement(const sql::SessionProfile& before, const sql::SessionProfile& after);
   bool gateway_may_lack(Change& change) const;
   void summarise_placed_replies();
   // False if the row cannot have it.
@@ -65,19 +105,19 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   const Term& term_;
   const txn::Outcomes::Hold outcomes_;
   const SessionId id_;
+  const Scope scope_at_login_;
+
+  std::vector<uint64_t> cancels_;  // Where the requests begin that must not run again, the first last.
 
   SessionValues gathered_;
   std::string next_changes_;  // They lead to `gathered_`, and go with the next checkpoint.
   int64_t state_bytes_ = 0;
   bool has_too_much_state_ = false;
+  std::optional<bool> shows_scope_;  // Nothing if the gateway may have another.
   std::tuple<uint64_t, uint64_t, uint8_t> last_checkpoint_;
 
-  Change of_profile_;
-  Change of_unnamed_;
-  Change of_sequences_;
-  uint64_t changes_known_from_ = 0;
-  std::string profile_changes_;  // Those that the gateway may lack, as long as they fit into an outcome.
-  std::string summary_;          // Of the replies between these offsets, which have been sent or deferred.
+  Unheard unheard_;
+  std::string summary_;  // Of the replies between these offsets, which have been sent or deferred.
   uint64_t summary_begin_ = 0;
   uint64_t summary_end_ = 0;
   std::string row_;

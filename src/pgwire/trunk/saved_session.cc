@@ -28,6 +28,11 @@ bool SavedSession::apply(Bytes changes) {
   return true;
 }
 
+std::string SavedSession::take(Bytes name) {
+  const auto found = entries_.find(name);
+  return found == entries_.end() ? std::string() : std::move(entries_.extract(found).mapped());
+}
+
 std::string SavedSession::state() const {
   std::string changes;
   for (const auto& [name, value] : entries_) put_change(changes, name, value);

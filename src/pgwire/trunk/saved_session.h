@@ -1,5 +1,6 @@
 // SavedSession is what a gateway keeps of a session, so that another primary can go on with it: its ticket, its
-// settings and its prepared statements. These are entries, whose names and values mean nothing to the gateway.
+// settings and its prepared statements. These are entries, whose names and values mean nothing to the gateway,
+// but for those of known_statement.h.
 #pragma once
 
 #include <map>
@@ -20,6 +21,9 @@ class SavedSession {
   [[nodiscard]] bool apply(Bytes changes);
   // The changes that lead from no entries to the present ones.
   std::string state() const;
+
+  // Removes the entry. Empty if there is none.
+  std::string take(Bytes name);
 
   const Entries& entries() const { return entries_; }
 

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 
+#include "io/crypto.h"
 #include "pgwire/trunk/fields.h"
+#include "pgwire/trunk/known_statement.h"
 
 namespace spillway::pgwire::trunk {
 namespace {
@@ -13,7 +15,7 @@ constexpr Bytes timeline_entry = "l";
 constexpr Bytes settings_entry = "s";
 constexpr Bytes unnamed_entry = "u";
 constexpr Bytes sequences_entry = "c";
-constexpr Bytes parsed_prefix = "p";
+constexpr Bytes traces_entry = "r";
 constexpr Bytes prepared_prefix = "q";
 
 struct SavedType {
@@ -40,13 +42,21 @@ struct SavedTime {
   }
 };
 
+struct SavedLabel {
+  SavedType type;
+  sql::EnumLabel label;
+
+  static auto fields(auto& l) { return std::tie(l.type, l.label.rank, l.label.text); }
+};
+
 struct SavedStatement {
   Bytes text;
   std::vector<SavedType> parameters;
   std::optional<std::vector<SavedColumn>> columns;
   std::optional<SavedTime> time;
+  std::vector<SavedLabel> labels;
 
-  static auto fields(auto& s) { return std::tie(s.text, s.parameters, s.columns, s.time); }
+  static auto fields(auto& s) { return std::tie(s.text, s.parameters, s.columns, s.time, s.labels); }
 };
 
 struct SavedSequence {
@@ -63,17 +73,9 @@ struct SavedSequences {
   static auto fields(auto& s) { return std::tie(s.current, s.last); }
 };
 
-std::string encode_statement(const sql::StatementDefinition& definition) {
-  SavedStatement saved{.text = definition.text};
-  for (const sql::Type type : definition.parameter_types) saved.parameters.push_back({type});
-  if (definition.columns) {
-    saved.columns = std::vector<SavedColumn>();
-    for (const sql::ResultColumn& column : *definition.columns)
-      saved.columns->push_back({column.name, {column.type}});
-  }
-  if (const auto& time = definition.literal_time)
-    saved.time = {time->zone.spelling(), time->zone.style, time->transaction_start};
-  return encode_fields(saved);
+std::optional<SavedTime> to_saved(const std::optional<sql::LiteralTime>& time) {
+  if (!time) return std::nullopt;
+  return SavedTime{time->zone.spelling(), time->zone.style, time->transaction_start};
 }
 
 Definition decode_statement(Bytes value) {
@@ -92,6 +94,7 @@ Definition decode_statement(Bytes value) {
     zone->style = saved->time->style;
     definition.literal_time = {*zone, saved->time->transaction_start};
   }
+  for (const auto& [type, label] : saved->labels) definition.enum_literals.push_back({type.type, label});
   return std::make_shared<const sql::StatementDefinition>(std::move(definition));
 }
 
@@ -103,12 +106,20 @@ bool needs_no_signature(const sql::StatementDefinition& definition) {
            type.id != sql::TypeId::void_type && !type.is_array &&
            std::ranges::count(sql::all_type_ids(), type.id) > 0;
   };
-  return !definition.literal_time && definition.parameter_types.size() <= UINT16_MAX &&
-         definition.text.find('\0') == std::string::npos &&
+  return !definition.literal_time && definition.enum_literals.empty() &&
+         definition.parameter_types.size() <= UINT16_MAX && definition.text.find('\0') == std::string::npos &&
          std::ranges::all_of(definition.parameter_types, is_plain);
 }
 
 std::string context_of(SessionId session, Bytes name) { return encode_fields(session).append(name); }
+
+std::string context_of(const Scope& scope) { return std::string("scope of a token").append(bytes_of(scope)); }
+
+Scope digest_of(Bytes bytes) {
+  Scope scope;
+  std::copy_n(io::sha256(bytes).begin(), scope.size(), scope.begin());
+  return scope;
+}
 
 // An empty value stands for no entry.
 int64_t put_signed(std::string& changes, Bytes name, const std::string& before, std::string after,
@@ -126,6 +137,23 @@ int64_t put_signed(std::string& changes, Bytes name, const std::string& before, 
 }
 
 }  // namespace
+
+std::string encode_statement(const sql::StatementDefinition& definition) {
+  SavedStatement saved{.text = definition.text};
+  for (const sql::Type type : definition.parameter_types) saved.parameters.push_back({type});
+  if (definition.columns) {
+    saved.columns = std::vector<SavedColumn>();
+    for (const sql::ResultColumn& column : *definition.columns)
+      saved.columns->push_back({column.name, {column.type}});
+  }
+  saved.time = to_saved(definition.literal_time);
+  for (const auto& [type, label] : definition.enum_literals) saved.labels.push_back({{type}, label});
+  return encode_fields(saved);
+}
+
+std::string encode_literal_time(const std::optional<sql::LiteralTime>& time) {
+  return encode_fields(to_saved(time));
+}
 
 uint8_t Standing::to_byte() const {
   return static_cast<uint8_t>(raw(transaction) | (skips_to_sync ? 4 : 0) | (owes_ready ? 8 : 0) |
@@ -162,6 +190,14 @@ void put_sequences(std::string& changes, const sql::SequenceValues& sequences) {
   SavedSession::put_change(changes, sequences_entry, encode_fields(saved));
 }
 
+int64_t put_traces(std::string& changes, const sql::SessionTraces& before, const sql::SessionTraces& after,
+                   SessionId session, const Signer& signer) {
+  const auto encode = [](const sql::SessionTraces& traces) {
+    return traces.custom_settings.empty() && traces.own_passwords.empty() ? "" : encode_fields(traces);
+  };
+  return put_signed(changes, traces_entry, encode(before), encode(after), session, signer);
+}
+
 int64_t put_profile(std::string& changes, const sql::SessionProfile& before, const sql::SessionProfile& after,
                     SessionId session, const Signer& signer) {
   int64_t growth = 0;
@@ -185,6 +221,31 @@ int64_t put_profile(std::string& changes, const sql::SessionProfile& before, con
   return growth;
 }
 
+Scope scope_at_login(const Ticket& ticket) {
+  std::string all;
+  put_field(all, ticket.user.name);
+  put_field(all, ticket.user.access);
+  put_field(all, ticket.user.is_superuser);
+  put_field(all, ticket.database);
+  put_field(all, ticket.defaults);
+  put_field(all, ticket.startup_settings);
+  return digest_of(all);
+}
+
+Scope scope_of(const Scope& at_login, const sql::SessionProfile& profile) {
+  if (!profile.settings) return at_login;
+  return digest_of(std::string(bytes_of(at_login)) + encode_fields(to_named_values(*profile.settings)));
+}
+
+std::string token_for(const sql::StatementDefinition& definition, const Scope& scope, const Signer& signer) {
+  return signer.sign(context_of(scope), encode_statement(definition));
+}
+
+Definition definition_in(Bytes token, const Scope& scope, const Signer& signer) {
+  const std::optional<Bytes> value = signer.verify(context_of(scope), token);
+  return value ? decode_statement(*value) : nullptr;
+}
+
 std::optional<Ticket> ticket_in(const SavedSession& saved, const Signer& signer) {
   const auto found = saved.entries().find(ticket_entry);
   if (found == saved.entries().end()) return std::nullopt;
@@ -201,7 +262,7 @@ std::optional<SessionValues> values_in(const SavedSession& saved, SessionId sess
   SessionValues values;
   sql::SessionProfile profile;
   const auto take = [&](const std::string& name, const std::string& stored) {
-    if (name == ticket_entry || name == timeline_entry) return true;
+    if (name == ticket_entry || name == timeline_entry || name == scope_entry) return true;
     if (name == sequences_entry) {
       const std::optional<SavedSequences> sequences = decode_fields<SavedSequences>(stored);
       if (!sequences) return false;
@@ -215,6 +276,11 @@ std::optional<SessionValues> values_in(const SavedSession& saved, SessionId sess
       return values.unnamed && (value || needs_no_signature(*values.unnamed));
     }
     if (!value) return false;
+    if (name == traces_entry) {
+      const std::optional<sql::SessionTraces> traces = decode_fields<sql::SessionTraces>(*value);
+      if (traces) values.traces = *traces;
+      return traces.has_value();
+    }
     if (name == settings_entry) {
       const auto settings = decode_fields<std::vector<NamedValue>>(*value);
       if (settings) profile.settings = std::make_shared<const sql::SettingDefaults>(to_settings(*settings));

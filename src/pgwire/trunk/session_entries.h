@@ -3,6 +3,7 @@
 //        leaves currval and a plain unnamed statement, which change with almost every request.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -45,7 +46,11 @@ struct SessionValues {
   sql::ProfileHistory::Pointer profile = std::make_shared<const sql::SessionProfile>();
   Definition unnamed;
   sql::SequenceValues sequences;
+  sql::SessionTraces traces;
 };
+
+std::string encode_statement(const sql::StatementDefinition& definition);
+std::string encode_literal_time(const std::optional<sql::LiteralTime>& time);
 
 // These append to a list of changes.
 void put_ticket(std::string& changes, const Ticket& ticket, const Signer& signer);
@@ -53,9 +58,19 @@ void put_timeline(std::string& changes, const log::Lineage& lineage);
 void put_unnamed(std::string& changes, const sql::StatementDefinition* unnamed, SessionId session,
                  const Signer& signer);
 void put_sequences(std::string& changes, const sql::SequenceValues& sequences);
-// Gives by how many bytes the entries grow.
+// These two give by how many bytes the entries grow.
+int64_t put_traces(std::string& changes, const sql::SessionTraces& before, const sql::SessionTraces& after,
+                   SessionId session, const Signer& signer);
 int64_t put_profile(std::string& changes, const sql::SessionProfile& before, const sql::SessionProfile& after,
                     SessionId session, const Signer& signer);
+
+// KS1 in known_statement.h. It is a digest of the user, the database and all settings that are not the server's.
+using Scope = std::array<char, 16>;
+Scope scope_at_login(const Ticket& ticket);
+Scope scope_of(const Scope& at_login, const sql::SessionProfile& profile);
+std::string token_for(const sql::StatementDefinition& definition, const Scope& scope, const Signer& signer);
+// Null unless it was made for that scope.
+Definition definition_in(Bytes token, const Scope& scope, const Signer& signer);
 
 // These give nothing for what is absent, malformed or forged. The point's position is left at zero.
 std::optional<Ticket> ticket_in(const SavedSession& saved, const Signer& signer);

@@ -7,6 +7,8 @@
 #include <ranges>
 
 #include "base/memory_account.h"
+#include "base/preload.h"
+#include "io/tasks/priority.h"
 #include "pgwire/trunk/trunk.h"
 
 namespace spillway::pgwire::trunk {
@@ -37,7 +39,8 @@ Stream::Stream(std::shared_ptr<Trunk> trunk, StreamId id, uint64_t replied, uint
 
 Stream::~Stream() {
   CHECK(owner_ == nullptr);
-  outbox_.put(Closed{.stream = id_, .may_resume = is_detached_});
+  // A session that was hung up on for its gateway's silence goes on as if the trunk had broken: its client lives.
+  outbox_.put(Closed{.stream = id_, .may_resume = is_detached_ || (is_shut_down_ && is_gateway_silent_)});
   trunk_->forget(id_);
 }
 
@@ -45,9 +48,10 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
   while (!is_shut_down_) {
     const bool is_held = trunk_->is_draining() && owner_ != nullptr && owner_->is_between_transactions();
     if (input_taken_ < input_.size() && !is_held) {
+      if (split_ > read_) buffer = buffer.first(std::min<uint64_t>(buffer.size(), split_ - read_));
       const size_t count = input_.copy(buffer.data(), buffer.size(), input_taken_);
       input_taken_ += count;
-      read_ += count;
+      read_.store(read_ + count, std::memory_order_relaxed);
       if (input_taken_ == input_.size()) {
         empty_out(input_);
         input_taken_ = 0;
@@ -56,6 +60,7 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
       return count;
     }
     if (has_stopped_reading_ || (has_client_closed_ && input_.empty())) break;
+    if (io::is_hurried()) outbox_.hurry(id_);  // TP4 in io/tasks/priority.h.
     is_reading_ = true;
     const Status woken = readable_.wait(deadline);
     is_reading_ = false;
@@ -81,6 +86,11 @@ void Stream::give_credit() {
   outbox_.put(Credit{.stream = id_, .limit = request_limit_});
 }
 
+void Stream::preload_buffers() const {
+  preload_buffer(input_, 6 * cache_line_bytes);
+  preload_buffer(recent_, cache_line_bytes);
+}
+
 bool Stream::take(const Data& data) {
   const size_t unread = input_.size() - input_taken_;
   if (data.bytes.size() > request_limit_ - read_ - unread || data.received > replied_) return false;
@@ -90,8 +100,30 @@ bool Stream::take(const Data& data) {
   if (input_taken_ > unread) input_.erase(0, std::exchange(input_taken_, 0));
   const ChargedTo owner(account_);
   input_ += data.bytes;
-  readable_.wake();
+  if (data.bytes.empty()) [[unlikely]] {
+    take_acknowledgement();
+  } else {
+    sleeper_ == nullptr ? readable_.wake() : sleeper_->on_arrival();
+  }
   return true;
+}
+
+void Stream::take_acknowledgement() {
+  if (awaited_acknowledgements_ == 0 || --awaited_acknowledgements_ > 0 || sleeper_ == nullptr) return;
+  recent_.shrink_to_fit();
+  sleeper_->on_acknowledged();
+}
+
+void Stream::set_sleeper(Sleeper* sleeper) {
+  CHECK(owner_ == nullptr);
+  sleeper_ = sleeper;
+  account_ = sleeper == nullptr ? nullptr : MemoryContext::current().account;
+  if (sleeper == nullptr) return;
+  std::string(input_, std::exchange(input_taken_, 0)).swap(input_);
+  std::string(recent_).swap(recent_);
+  checkpoints_.shrink_to_fit();
+  ++awaited_acknowledgements_;
+  outbox_.put(Idle{id_});
 }
 
 Status Stream::write(Bytes bytes, io::Deadline deadline) {
@@ -105,7 +137,33 @@ Status Stream::write(Bytes bytes, io::Deadline deadline) {
   return {};
 }
 
+std::string Stream::place() const {
+  return fmt::format("{} {} {}", raw(trunk_->gateway()), trunk_->index(), raw(id_));
+}
+
+const std::string& Stream::gateway_host() const { return trunk_->gateway_address().host; }
+
+void Stream::begin_login(Bytes earlier_challenges) {
+  if (earlier_challenges.empty()) return;
+  challenges_ = std::make_unique<std::string>(earlier_challenges);
+  replied_ = acknowledged_ = earlier_challenges.size();
+}
+
+// An error may follow any challenge. Another challenge may not, as if the password has been changed meanwhile.
+void Stream::pass_over_challenges(Bytes& bytes) {
+  if (challenges_->starts_with(bytes)) {
+    challenges_->erase(0, std::exchange(bytes, {}).size());
+    if (!challenges_->empty()) return;
+  } else if (!bytes.starts_with('E')) {
+    shutdown();
+  }
+  challenges_.reset();
+}
+
 bool Stream::try_write(Bytes& bytes) {
+  if (challenges_) [[unlikely]] {
+    pass_over_challenges(bytes);
+  }
   while (may_write()) {
     if (bytes.empty()) return true;
     const bool is_short =
@@ -125,7 +183,7 @@ bool Stream::try_write(Bytes& bytes) {
 }
 
 void Stream::send(Bytes bytes) {
-  outbox_.put(Reply{.stream = id_, .bytes = bytes});
+  outbox_.put_replies(id_, bytes);
   batch_of_last_reply_ = outbox_.batch_number();
   replied_ += bytes.size();
   const ChargedTo owner(account_);
@@ -135,6 +193,7 @@ void Stream::send(Bytes bytes) {
 
 void Stream::add_checkpoint(Checkpoint checkpoint) {
   CHECK(checkpoint.replied >= (checkpoints_.empty() ? replied_ : checkpoints_.back().replied));
+  served_.store(checkpoint.answered, std::memory_order_relaxed);
   checkpoints_.push_back(std::move(checkpoint));
   send_due_checkpoints();
 }
@@ -167,11 +226,16 @@ void Stream::take(const Credit& credit) {
   writable_.wake();
 }
 
+void Stream::take(const Inquire& inquire) {
+  if (trunk_->term().engine.try_to_lease_schema()) inquired_request_end_ = inquire.request_end;
+}
+
 void Stream::take(const Close& close) {
   has_client_closed_ = true;
   has_client_stopped_reading_ |= !close.is_reading;
   readable_.wake();
   writable_.wake();
+  if (sleeper_ != nullptr) sleeper_->on_arrival();
 }
 
 void Stream::shutdown() {
@@ -191,6 +255,7 @@ void Stream::detach() {
   is_detached_ = !is_shut_down_ || !trunk_->is_open();
   shutdown();
   if (owner_ != nullptr) owner_->on_detached();
+  if (sleeper_ != nullptr) sleeper_->on_detached();
 }
 
 void Stream::set_owner(Owner* owner) {
@@ -207,7 +272,7 @@ void Stream::note_login(uint32_t backend_id, uint32_t secret) {
 }
 
 void Stream::resume_from(uint64_t offset) {
-  read_ = offset;
+  read_ = served_ = offset;
   request_limit_ = offset + window_bytes_;
   input_.clear();
   outbox_.put(Resumed{.stream = id_, .from = offset, .limit = request_limit_});
@@ -222,8 +287,9 @@ bool Stream::is_busy() const {
 
 // A gateway that is heard answers for its client, a little late.
 io::Silence Stream::probe_peer() {
-  if (const io::Duration length = outbox_.silence_of_gateway(); length >= silence_before_probes)
-    return {.length = length, .is_despite_probes = true};
+  const io::Duration length = outbox_.silence_of_gateway();
+  is_gateway_silent_ = length >= silence_before_probes;
+  if (length >= silence_before_probes) return {.length = length, .is_despite_probes = true};
   outbox_.put_probe({.stream = id_});
   const std::scoped_lock lock(latch_);
   const io::Duration age = io::now() - silence_reported_at_;
@@ -231,7 +297,10 @@ io::Silence Stream::probe_peer() {
   return {.length = silence_.length + age, .is_despite_probes = silence_.is_despite_probes};
 }
 
-void Stream::stop_probing() { outbox_.put_probe({.stream = id_, .stops = true}); }
+void Stream::stop_probing() {
+  is_gateway_silent_ = false;
+  outbox_.put_probe({.stream = id_, .stops = true});
+}
 
 void Stream::take(const Silence& silence) {
   const std::scoped_lock lock(latch_);

@@ -33,7 +33,7 @@ struct Checkpoint {
   std::string changes;
 };
 
-class Stream final : public io::Socket {
+class Stream final : public GatewaySocket {
  public:
   // What its session wants to know.
   class Owner {
@@ -51,6 +51,17 @@ class Stream final : public io::Socket {
     ~Owner() = default;
   };
 
+  // What stands in for the Owner while the session is dormant. None of these may destroy the stream.
+  class Sleeper {
+   public:
+    virtual void on_arrival() = 0;       // Of bytes, or of their end.
+    virtual void on_acknowledged() = 0;  // The gateway has all replies and Marks.
+    virtual void on_detached() = 0;
+
+   protected:
+    ~Sleeper() = default;
+  };
+
   // A new client has had no replies.
   Stream(std::shared_ptr<Trunk> trunk, StreamId id, uint64_t replied, uint64_t reply_limit);
   ~Stream() override;  // Sends Closed.
@@ -64,6 +75,12 @@ class Stream final : public io::Socket {
   io::Silence probe_peer() override;
   void stop_probing() override;
   io::Address peer() const override { return origin.address; }
+  sql::RequestSpan request_under_way() const override {
+    return {served_.load(std::memory_order_relaxed), read_offset()};
+  }
+  std::string place() const override;
+  const std::string& gateway_host() const override;
+  Bytes earlier_challenges() const override { return challenges_ ? *challenges_ : Bytes(); }
 
   // ---- For its session
 
@@ -72,15 +89,25 @@ class Stream final : public io::Socket {
   bool is_resumed() const { return is_resumed_; }
   // Null at the end. The trunk's successor waits for every stream that has an owner.
   void set_owner(Owner* owner);
+  // Null when it wakes. The running task's account pays for the buffers meanwhile.
+  void set_sleeper(Sleeper* sleeper);
+  bool is_at_rest() const { return checkpoints_.empty() && unread_bytes() == 0 && !has_peer_closed(); }
+  size_t unread_bytes() const override { return input_.size() - input_taken_; }
   void note_login(uint32_t backend_id, uint32_t secret);
   void resume_from(uint64_t offset);
 
-  uint64_t read_offset() const { return read_; }
+  // No read goes across that offset.
+  void split_reads_at(uint64_t offset) { split_ = offset; }
+
+  uint64_t read_offset() const { return read_.load(std::memory_order_relaxed); }
   uint64_t reply_offset() const { return replied_; }
   bool is_writing() const { return is_writing_; }
   uint64_t acknowledged() const { return acknowledged_; }
   // The last replies: all since acknowledged(), unless those are many.
   Bytes recent_replies() const { return recent_; }
+
+  // Whether its gateway has got a lease, and wants an offer for the request that ends there.
+  bool wants_offer_at(uint64_t offset) const { return inquired_request_end_ == offset; }
 
   void add_checkpoint(Checkpoint checkpoint);
   // The replies that they wait for will not be sent. It gives their changes back.
@@ -91,10 +118,13 @@ class Stream final : public io::Socket {
 
   // ---- For its trunk
 
+  void begin_login(Bytes earlier_challenges);
   [[nodiscard]] bool take(const Data& data);  // False if it goes beyond the credit.
   void take(const Credit& credit);
   void take(const Close& close);
   void take(const Silence& silence);
+  void take(const Inquire& inquire);
+  void preload_buffers() const;
   void note_room() { writable_.wake(); }
   // Whether it would lose anything by a switchover now, and may soon be past that.
   bool is_busy() const;
@@ -106,21 +136,28 @@ class Stream final : public io::Socket {
   static constexpr size_t most_recent_bytes = 8 * KiB;
 
   bool may_write() const { return !is_shut_down_ && !has_client_stopped_reading_; }
+  void pass_over_challenges(Bytes& bytes);
   void send(Bytes bytes);
   void send_due_checkpoints();
   void give_credit();
+  void take_acknowledgement();
 
   const std::shared_ptr<Trunk> trunk_;
   Outbox& outbox_;
   const StreamId id_;
   const bool is_resumed_;
   Owner* owner_ = nullptr;
+  Sleeper* sleeper_ = nullptr;
+  uint32_t awaited_acknowledgements_ = 0;
   MemoryAccount* account_ = nullptr;  // The owner's, which pays for the buffers whatever task fills them.
   const io::Instant opened_at_ = io::recent_time();
 
   std::string input_;
   size_t input_taken_ = 0;
-  uint64_t read_ = 0;
+  std::atomic<uint64_t> read_ = 0;
+  std::atomic<uint64_t> served_ = 0;  // As of the last checkpoint.
+  uint64_t split_ = 0;
+  uint64_t inquired_request_end_ = 0;
   uint64_t request_limit_ = first_request_limit;
   size_t window_bytes_ = first_request_limit;
   MemoryReservation wider_window_;
@@ -132,6 +169,7 @@ class Stream final : public io::Socket {
   uint64_t acknowledged_;
   uint64_t batch_of_last_reply_ = UINT64_MAX;
   std::string recent_;
+  std::unique_ptr<std::string> challenges_;
   std::vector<Checkpoint> checkpoints_;
   bool is_writing_ = false;
   io::Wakeup writable_;
@@ -140,6 +178,7 @@ class Stream final : public io::Socket {
   bool has_client_stopped_reading_ = false;
   std::atomic<bool> has_client_closed_ = false;
   std::atomic<bool> is_shut_down_ = false;
+  std::atomic<bool> is_gateway_silent_ = false;  // At the last probe.
   std::atomic<bool> has_stopped_reading_ = false;
 
   Latch latch_;  // For these two.

@@ -72,6 +72,22 @@ TEST(Summary, LosesNothingWhereverTheRepliesAreCut) {
     ASSERT_EQ(expand_summary(summary_of(all.substr(0, cut)) + summary_of(all.substr(cut))), all) << cut;
 }
 
+TEST(Summary, ARowAndItsDescriptionAreShortAndSurviveAnyCutOrDamage) {
+  using namespace std::string_literals;
+  const std::string all = "2\0\0\0\4"s +
+                          "T\0\0\0\32\0\1n\0\0\0\100\0\0\2\0\0\0\24\0\10\377\377\377\377\0\0"s +
+                          "D\0\0\0\20\0\2\0\0\0\2ab\377\377\377\377"s;
+  EXPECT_EQ(summary_of(all).size(), 18);
+  for (size_t at = 0; at < all.size(); ++at) {
+    ASSERT_EQ(expand_summary(summary_of(all.substr(0, at)) + summary_of(all.substr(at))), all) << at;
+    for (const char byte : {'\0', '\1', '\377'}) {
+      std::string damaged = all;
+      damaged[at] = byte;
+      ASSERT_EQ(expand_summary(summary_of(damaged)), damaged) << at;
+    }
+  }
+}
+
 TEST(Summary, AnyBytesComeBackAndNoneMakeItReadPastItsEnd) {
   std::mt19937 random(1);
   for (int round = 0; round < 2000; ++round) {

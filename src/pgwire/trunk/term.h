@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "log/protocol/lineage.h"
+#include "pgwire/trunk/stop_store.h"
 #include "pgwire/trunk/ticket.h"
 #include "pgwire/wire/replies.h"
 #include "sql/session/engine.h"
@@ -39,6 +40,7 @@ struct Term {
   const Handlers handlers;
   const log::Lineage lineage;
   txn::Outcomes outcomes;
+  StopStore stop_store;
 };
 
 }  // namespace spillway::pgwire::trunk

@@ -1,9 +1,13 @@
 #include "pgwire/trunk/trunk.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <mutex>
 
+#include "base/preload.h"
 #include "io/tasks/task.h"
+#include "pgwire/trunk/call.h"
 #include "spillway/database.h"
 
 namespace spillway::pgwire::trunk {
@@ -11,6 +15,7 @@ namespace {
 
 constexpr size_t max_host_bytes = 255;
 constexpr size_t max_hash_bytes = 64;
+constexpr io::Duration time_to_load_stops = std::chrono::seconds(4);
 constexpr io::Duration between_looks = std::chrono::milliseconds(1);
 
 // It goes into the log and into pg_stat_activity.
@@ -43,8 +48,8 @@ Status Trunk::run(io::WorkerSet& workers, std::shared_ptr<Trunk> predecessor,
 
 Status Trunk::serve(io::WorkerSet& workers, const Trunk* predecessor) {
   io::TaskGroup sender(workers);
-  sender.spawn([this] {
-    outbox_.run(*channel_, [this] {
+  sender.spawn([this, &workers] {
+    outbox_.run(workers, *channel_, [this] {
       for (const auto& [id, stream] : streams_) stream->note_room();
     });
   });
@@ -52,7 +57,9 @@ Status Trunk::serve(io::WorkerSet& workers, const Trunk* predecessor) {
          !predecessor->has_ended_.wait(io::after(heartbeat_interval)).ok()) {  // TR1.
     if (io::is_cancelled() || !channel_->is_open()) return {Code::unavailable, "the channel was closed"};
   }
+  term_.engine.stops().ask_for_load();
   ASSIGN_OR_RETURN(outcomes_, term_.outcomes.hold({raw(gateway_), index_}));
+  RETURN_IF_ERROR(term_.engine.stops().await_load(io::after(time_to_load_stops)));
   outbox_.put(Welcome{.version = version_,
                       .epoch = term_.engine.database().epoch(),
                       .workers = static_cast<uint16_t>(workers.worker_count())});
@@ -66,14 +73,34 @@ Status Trunk::serve(io::WorkerSet& workers, const Trunk* predecessor) {
 }
 
 Status Trunk::take_batch(Bytes batch) {
-  for (Decoder in(batch); !in.at_end();) {
-    const std::optional<GatewayFrame> frame = take_gateway_frame(in);
-    if (!frame) return {Code::invalid_argument, "it has sent a malformed frame"};
-    if (!std::visit([this](const auto& content) { return take(content); }, *frame))
-      return error(Code::invalid_argument, "it has sent a frame of kind {} against the protocol",
-                   frame->index());
+  constexpr size_t frames_at_once = 16;
+  absl::InlinedVector<GatewayFrame, frames_at_once> frames;
+  for (Decoder in(batch); !in.at_end(); frames.clear()) {
+    while (!in.at_end() && frames.size() < frames_at_once) {
+      const std::optional<GatewayFrame> frame = take_gateway_frame(in);
+      if (!frame) return {Code::invalid_argument, "it has sent a malformed frame"};
+      frames.push_back(*frame);
+    }
+    preload_streams_of(frames);
+    for (const GatewayFrame& frame : frames) {
+      if (!std::visit([this](const auto& content) { return take(content); }, frame))
+        return error(Code::invalid_argument, "it has sent a frame of kind {} against the protocol",
+                     frame.index());
+    }
   }
   return {};
+}
+
+// They have gone cold since their replies. Each pass lets the misses of all overlap.
+void Trunk::preload_streams_of(std::span<const GatewayFrame> frames) const {
+  for (const bool is_loaded : {false, true}) {
+    for (const GatewayFrame& frame : frames) {
+      const auto* const call = std::get_if<Call>(&frame);
+      const auto found = call != nullptr ? streams_.find(call->stream) : streams_.end();
+      if (found != streams_.end())
+        is_loaded ? found->second->preload_buffers() : preload_object(*found->second);
+    }
+  }
 }
 
 std::unique_ptr<Stream> Trunk::add_stream(StreamId id, uint64_t replied, uint64_t reply_limit) {
@@ -90,13 +117,15 @@ void Trunk::forget(StreamId id) {
 
 // While it drains, new streams get no answer. The gateway takes them to the successor.
 bool Trunk::take(const Open& open) {
-  if (!is_free(open.stream) || !is_host(open.host) || open.certificate_hash.size() > max_hash_bytes)
+  if (!is_free(open.stream) || !is_host(open.host) || open.certificate_hash.size() > max_hash_bytes ||
+      open.challenges.size() > max_challenge_bytes)
     return false;
   if (is_draining_) return true;
   std::unique_ptr<Stream> stream = add_stream(open.stream, 0, open.reply_limit);
   Origin& origin = stream->origin;
   origin.address = {std::string(open.host), open.port};
   origin.leg = {origin.address.is_loopback(), open.is_encrypted, std::string(open.certificate_hash)};
+  stream->begin_login(open.challenges);
   if (origin.leg.is_local && !gateway_address_.is_loopback()) origin.address.host = gateway_address_.host;
   term_.handlers.log_in(std::move(stream));
   return true;
@@ -117,6 +146,11 @@ bool Trunk::take(const Resume& resume) {
 bool Trunk::take(const Data& data) {
   const auto found = streams_.find(data.stream);
   return found == streams_.end() || found->second->take(data);
+}
+
+bool Trunk::take(const Call& call) {
+  const std::optional<Bytes> requests = expand_call(call.call, room_for_calls_);
+  return requests && take(Data{call.stream, call.received, *requests});
 }
 
 bool Trunk::take(const Cancel& cancel) {

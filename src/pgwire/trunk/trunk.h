@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <span>
 #include <string>
 #include <unordered_map>
 
@@ -43,6 +44,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   void close();
   bool is_open() const { return is_open_; }
   size_t worker() const { return worker_; }
+  const io::Address& gateway_address() const { return gateway_address_; }
   size_t stream_count() const { return stream_count_; }
 
   // ---- For its streams. The first two only while that is not detached.
@@ -59,11 +61,13 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
  private:
   Status serve(io::WorkerSet& workers, const Trunk* predecessor);
   Status take_batch(Bytes batch);
+  void preload_streams_of(std::span<const GatewayFrame> frames) const;
   // These give false for a breach of the protocol.
   bool take(const Hello& /*hello*/) { return false; }
   bool take(const Open& open);
   bool take(const Resume& resume);
   bool take(const Data& data);
+  bool take(const Call& call);
   bool take(const Cancel& cancel);
   template <typename Frame>
   bool take(const Frame& frame);
@@ -77,6 +81,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   const io::Address gateway_address_;
   const size_t worker_;
   Outbox outbox_;
+  std::string room_for_calls_;
   txn::Outcomes::Hold outcomes_;
   std::unordered_map<StreamId, Stream*> streams_;
   std::atomic<size_t> stream_count_ = 0;

@@ -128,6 +128,42 @@ TEST(Trunk, ASilentGatewayOrClientHoldsALockForThreeSecondsAtMost) {
   }
 }
 
+TEST(Trunk, TheClientOfAGatewayThatHearsButIsNotHeardLosesOnlyItsTransaction) {
+  with_trunk([&](TestServer& server, TestGateway& gateway) {
+    TestClient holder = gateway.log_in("-c idle_blocker_timeout=0");
+    holder.query("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    gateway.fall_silent();
+    TestClient waiter = server.log_in();
+    waiter.send(query_message("SELECT 1 FROM pg_advisory_xact_lock(1)"));
+    EXPECT_EQ(waiter.replies(3s), one);
+    EXPECT_THAT(holder.query("COMMIT"), testing::HasSubstr("40001"));
+    EXPECT_FALSE(gateway.stream().is_closed);
+  });
+}
+
+// NC1.
+TEST(Trunk, ALoginGoesOnUnderTheNextPrimaryButOnlyThroughItsGatewayAndSoon) {
+  for (const std::string_view flaw : {"", "another gateway", "late"}) {
+    for (size_t batches = flaw.empty() ? 0 : 2; batches <= 2; ++batches) {
+      const auto story = [&](TestServer& server, TestGateway& gateway) {
+        gateway.go_deaf(batches);
+        io::TaskGroup failover(server.machine);
+        failover.spawn([&] {
+          ASSERT_OK(io::sleep_for(flaw == "late" ? 3min : 1s));
+          if (flaw == "another gateway") gateway.id = trunk::GatewayId{8};
+          gateway.fail_over();
+        });
+        TestClient client = gateway.open();
+        const std::string outcome = client.log_in_with("secret", startup_packet(), 5min);
+        failover.join();
+        EXPECT_EQ(outcome == "ready" && client.query("SELECT 1") == one, flaw.empty())
+            << flaw << batches << outcome;
+      };
+      with_trunk(story, {.password = "secret"});
+    }
+  }
+}
+
 TEST(Trunk, TheRulesOfALoginGoByTheRealClient) {
   with_trunk([](TestServer& /*server*/, TestGateway& gateway) {
     EXPECT_EQ(gateway.open({.host = "192.0.2.1", .is_encrypted = true}).log_in(), "E(FATAL 28000) closed");

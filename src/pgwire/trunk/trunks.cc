@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "pgwire/trunk/placement.h"
+
 namespace spillway::pgwire::trunk {
 namespace {
 
@@ -34,7 +36,7 @@ Status exchange_heartbeats(io::Channel& channel, io::Instant& last_heard, Strand
     const Result<io::Message> received = channel.receive(io::after(std::chrono::milliseconds(1)));
     if (received.status().is(Code::timed_out) && io::now() < last_heard + longest_silence) return {};
     RETURN_IF_ERROR(received.status());
-    if (received->type == stranded_message && stranded != nullptr) stranded->note_proof();
+    if (received->type == stranded_message && stranded != nullptr) stranded->note_proof(channel.peer().host);
     last_heard = io::now();
   }
 }
@@ -76,7 +78,14 @@ Status Trunks::serve(io::Channel& channel) {
 }
 
 // Each gateway must reach all workers evenly by itself, since the others may be idle.
-size_t Trunks::choose_worker(Key key) const {
+size_t Trunks::choose_worker(const Hello& hello) const {
+  const Key key(hello.gateway, hello.index);
+  if (hello.workers > 0 && !trunks_.contains(key)) {
+    // Gateways with few clients must not all use the same worker.
+    const size_t workers = environment_.worker_count();
+    return (raw(hello.gateway) % workers + Placement{hello.workers, workers}.partner_of(hello.index)) %
+           workers;
+  }
   std::vector<std::pair<size_t, size_t>> own_and_all(environment_.worker_count());
   for (const auto& [other, trunk] : trunks_) {
     if (other == key) return trunk->worker();
@@ -90,7 +99,7 @@ std::shared_ptr<Trunk> Trunks::start(io::Channel& channel, const Hello& hello, i
   const std::scoped_lock lock(mutex_);
   if (term_ == nullptr) return nullptr;
   const Key key(hello.gateway, hello.index);
-  const size_t worker = choose_worker(key);
+  const size_t worker = choose_worker(hello);
   channel.move_to(worker);
   auto trunk = std::make_shared<Trunk>(*term_, channel, hello, worker);
   std::shared_ptr<Trunk> predecessor = std::exchange(trunks_[key], trunk);

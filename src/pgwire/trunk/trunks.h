@@ -40,7 +40,7 @@ class Trunks {
   using Key = std::pair<GatewayId, uint16_t>;
 
   Status serve(io::Channel& channel);
-  size_t choose_worker(Key key) const;
+  size_t choose_worker(const Hello& hello) const;
   // Null if this node does not lead.
   std::shared_ptr<Trunk> start(io::Channel& channel, const Hello& hello, io::Wakeup& released);
   void run(const std::shared_ptr<Trunk>& trunk, std::shared_ptr<Trunk> predecessor, const std::string& name,

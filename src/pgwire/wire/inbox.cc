@@ -52,6 +52,10 @@ Status Inbox::receive(io::Socket& socket, size_t max_body_bytes, io::Deadline de
       return {};
     }
     RETURN_IF_ERROR(make_room(wanted));
+    if (peeked_) [[unlikely]] {
+      buffer_[end_++] = *std::exchange(peeked_, std::nullopt);
+      continue;
+    }
     const Result<size_t> count = socket.read_some({buffer_.get() + end_, capacity_ - end_},
                                                   std::min(deadline, large_message_deadline_));
     if (count.status().is(Code::timed_out) && large_message_deadline_ < deadline) {
@@ -60,6 +64,13 @@ Status Inbox::receive(io::Socket& socket, size_t max_body_bytes, io::Deadline de
     RETURN_IF_ERROR(count.status());
     end_ += *count;
   }
+}
+
+// A socket that has failed will say so again.
+bool Inbox::peek(io::Socket& socket) {
+  char byte = 0;
+  if (!peeked_ && socket.read_some({&byte, 1}, io::after(std::chrono::milliseconds(1))).ok()) peeked_ = byte;
+  return peeked_.has_value();
 }
 
 Result<size_t> Inbox::next_message_bytes(size_t max_body_bytes) const {

@@ -32,6 +32,8 @@ class Inbox {
   std::optional<Message> take();
   // Reads until take() has a message. Only after timed_out may it be called again.
   Status receive(io::Socket& socket, size_t max_body_bytes, io::Deadline deadline);
+  // Whether the socket has another byte. It is set aside for receive().
+  bool peek(io::Socket& socket);
 
   // What has arrived but was not taken.
   Bytes unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
@@ -57,6 +59,7 @@ class Inbox {
   size_t begin_ = 0;
   size_t end_ = 0;
   bool awaits_more_ = false;
+  std::optional<char> peeked_;
   io::Deadline large_message_deadline_ = io::no_deadline;
 };
 

@@ -11,6 +11,12 @@ void Link::renew_buffers() {
   Replies(replies()).swap(replies());
 }
 
+// A stream's offsets must not count a byte that the inbox has only peeked at.
+bool Link::has_input() {
+  if (!inbox().unread().empty()) return true;
+  return gateway_leg_ != nullptr ? gateway_socket()->unread_bytes() > 0 : inbox().peek(socket());
+}
+
 void Link::post(Bytes bytes) {
   if (is_broken()) return;
   if (backlog_) bytes = backlog_->append(bytes);

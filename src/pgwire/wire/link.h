@@ -20,6 +20,18 @@ struct GatewayLeg {
   std::string certificate_hash;
 };
 
+// The socket of such a client.
+class GatewaySocket : public io::Socket {
+ public:
+  virtual sql::RequestSpan request_under_way() const = 0;
+  // Tells it from the clients of all other streams and gateways, and stays the same under the next primary.
+  virtual std::string place() const = 0;
+  // What the client has heard in a login under an earlier primary, and this one has yet to say.
+  virtual Bytes earlier_challenges() const = 0;
+  virtual size_t unread_bytes() const = 0;
+  virtual const std::string& gateway_host() const = 0;
+};
+
 class Link final : public Transport {
  public:
   Link(io::WorkerSet& workers, std::unique_ptr<io::Socket> socket, MemoryBudget& budget,
@@ -30,16 +42,28 @@ class Link final : public Transport {
         options_(options) {}
 
   io::Socket& socket() { return *socket_; }
+  // Nothing else may be called afterwards.
+  std::unique_ptr<io::Socket> release_socket() { return std::move(socket_); }
+  bool is_at_rest() const { return !write_ && !backlog_ && !is_broken(); }
 
   io::Address address() const override { return socket_->peer(); }
+  std::string nearest_host() const override {
+    return gateway_leg_ == nullptr ? address().host : gateway_socket()->gateway_host();
+  }
   bool has_gone() const override { return socket_->has_peer_closed(); }
   io::Silence probe() override { return socket_->probe_peer(); }
   void stop_probing() override { socket_->stop_probing(); }
   void stop_listening() override { socket_->stop_reading(); }
   void hang_up() override { socket_->shutdown(); }
+  sql::RequestSpan request_under_way() const override {
+    return gateway_leg_ == nullptr ? sql::RequestSpan() : gateway_socket()->request_under_way();
+  }
 
   // Null for a client that has come directly. It must outlive the link.
   const GatewayLeg* gateway_leg() const { return gateway_leg_; }
+  const GatewaySocket* gateway_socket() const {
+    return gateway_leg_ == nullptr ? nullptr : static_cast<const GatewaySocket*>(socket_.get());
+  }
   void set_gateway_leg(const GatewayLeg& leg) { gateway_leg_ = &leg; }
 
   bool is_encrypted() const { return is_encrypted_; }
@@ -70,6 +94,8 @@ class Link final : public Transport {
   Status receive(io::Deadline deadline) override {
     return inbox().receive(socket(), options_.max_message_bytes, deadline);
   }
+
+  bool has_input() override;
 
   Status send_replies() override {
     if (write_ || backlog_) [[unlikely]] {

@@ -42,6 +42,8 @@ struct ServerOptions {
   // Shared by all messages that outgrow a connection's own small buffer.
   size_t large_message_budget_bytes = 192 * MiB;
   io::Duration login_timeout = std::chrono::seconds(10);
+  // An idle client of a gateway gives up its task and its executor after so long.
+  io::Duration time_until_dormant = std::chrono::seconds(1);
   // A client that takes none of its results, or stops in mid-message, is dropped after this long.
   io::Duration stall_timeout = std::chrono::seconds(60);
 };

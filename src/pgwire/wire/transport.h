@@ -23,6 +23,14 @@ class Transport : public sql::Peer {
     virtual void note_progress() = 0;
     // Replies that have not left are about to be dropped for this failure, or it is the farewell.
     virtual void note_failure(const sql::SqlError& failure) = 0;
+    // The running request has been cancelled, or has timed out.
+    virtual void note_cancellation() = 0;
+    // Bytes have come from the client, and a cancel request would now count for them.
+    virtual void note_arrival() = 0;
+    // For a message that the protocol lacks. False unless it is the transport's own, and has now been served.
+    virtual bool take_own_message(const Message& message) = 0;
+    // A request is about to run (base/preload.h).
+    virtual void preload() const = 0;
 
    protected:
     ~Observer() = default;
@@ -40,9 +48,24 @@ class Transport : public sql::Peer {
   void note_failure(const sql::SqlError& failure) {
     if (observer_ != nullptr) observer_->note_failure(failure);
   }
+  void note_cancellation() {
+    if (observer_ != nullptr) observer_->note_cancellation();
+  }
+  void note_arrival() {
+    if (observer_ != nullptr) observer_->note_arrival();
+  }
+
+  void preload_observer() const {
+    if (observer_ != nullptr) observer_->preload();
+  }
+  bool take_own_message(const Message& message) {
+    return observer_ != nullptr && observer_->take_own_message(message);
+  }
 
   // Waits until the inbox has a message. Only after timed_out may it be called again.
   virtual Status receive(io::Deadline deadline) = 0;
+  // Whether the client has sent anything that has not been served. It may take a millisecond.
+  virtual bool has_input() = 0;
 
   // Once a session exists, only its Responder may call these (W1).
   virtual Status send_replies() = 0;

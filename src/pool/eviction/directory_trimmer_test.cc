@@ -74,7 +74,11 @@ TEST(DirectoryTrimmer, ADeposedPrimaryCannotTellThatAPageWasNeverWritten) {
 }
 
 TEST(DirectoryTrimmer, ASuccessorLearnsAndRefillsOnlyTheBlocksThatTheNodesHold) {
-  SimulatedPool::run({.pages = 4000, .node_pages = 100, .directory = {32, 600, 1s}}, [](SimulatedPool& rig) {
+  const SimulatedPool::Options options{.pages = 4000,
+                                       .node_pages = 100,
+                                       .directory = {32, 600, 1s},
+                                       .compression = memory::Compression::never};
+  SimulatedPool::run(options, [](SimulatedPool& rig) {
     rig.kill_node(0);
     rig.start_node(0);
     rig.take_over();

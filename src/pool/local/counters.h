@@ -13,6 +13,7 @@ struct Counters {
   Counter slice_reads;
   Counter storage_reads;
   Counter withheld_reads;  // Among the storage reads.
+  Counter scan_reads;      // Likewise.
   Counter raced_reads;
   Counter blind_writes;
   Counter repeated_reads;

@@ -76,8 +76,9 @@ bool Frames::deserves_protection(Frame& slice, const Sweep& terms) {
 }
 
 bool Frames::awaits_its_reader(Frame& frame, bool is_short_of_room) {
-  return frame.standing.load(std::memory_order_relaxed) == Standing::unread && !is_short_of_room &&
-         frame.laps_unread.fetch_add(1, std::memory_order_relaxed) < most_laps_unread;
+  const bool is_for_scan = frame.standing.load(std::memory_order_relaxed) == Standing::unread;
+  return (is_for_scan || is_slice_in_demand(frame)) && !is_short_of_room &&
+         frame.laps_unread.fetch_add(1, std::memory_order_relaxed) < (is_for_scan ? most_laps_unread : 1);
 }
 
 void Frames::set_aside(Frame& frame) {

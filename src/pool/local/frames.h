@@ -12,6 +12,8 @@
 //   F6. Slices are small, and stay for many times as many misses as whole pages do. So "soon" is measured in
 //       arrivals, not by whether the slice is still there. Otherwise most cold pages would be missed "again".
 //   F7. A slice that is used again after that is hot. Most hot rows are used only once or twice in a lap.
+//   F8. A slice that a transaction has asked for and not read yet stays for one more lap, and makes no way for another
+//       slice of its leaf. With thousands in flight, its reader may be further back than "soon" (F6).
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -67,6 +69,11 @@ class Frames {
   // What a sweep asks about each slice. Both age it.
   static bool deserves_protection(Frame& slice, const Sweep& terms);
   static bool awaits_its_reader(Frame& frame, bool is_short_of_room);
+
+  static bool is_slice_in_demand(const Frame& frame) {  // F8.
+    return frame.is_small() && frame.heat.load(std::memory_order_relaxed) == 0 &&
+           frame.standing.load(std::memory_order_relaxed) == Standing::on_probation;
+  }
 
   // Whether so few pages have come in since this slice that a miss on its page counts as a second one (F6).
   bool is_recent(const Frame& slice) const {

@@ -26,7 +26,8 @@ bool CacheBypass::try_fetch(PageFetch& fetch, absl::FunctionRef<FetchTag(RootId)
     return known->has_come();
   }
   const memory::Holder holder = parts_.remote.resolve(fetch.id, parts_.directory[fetch.id].holder);
-  if (is_in_sample(fetch) || parts_.remote.health_of(holder) != memory::Health::up) return false;
+  if ((is_in_sample(fetch) && !fetch.is_contended) || parts_.remote.health_of(holder) != memory::Health::up)
+    return false;
   const std::optional<Lsn> version = version_to_ask_for(fetch);
   if (!version) return false;
   FetchTag tag = make_tag(Screen::tree_proven_by(fetch.sighting, *version));

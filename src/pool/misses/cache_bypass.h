@@ -1,6 +1,7 @@
 // CacheBypass fetches rows for the task that is about to change them, and leaves the cache as it is. The
 // cache has room for one slice of a leaf. So batches that meet in a leaf would wait for each other's fetches,
 // and then fetch the whole page, as if it were hot. Their commits need no leaf (pool/misses/blind_writes.h).
+// A pipeline of short transactions uses it only for the leaves that somebody else is fetching.
 //   CB1. Such a fetch is only a hint, and leaves no mark in the page's entry. If its answer is late, wrong or
 //        unproven, the task fetches the leaf in the usual way, which also deals with the node.
 //   CB2. An answer passes the same checks as a slice that is installed (R2, S1 to S4).

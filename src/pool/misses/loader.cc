@@ -60,6 +60,7 @@ Loader::Loader(io::Environment& environment, const Parts& parts, const Screen& s
       standbys_fetches_(parts.standbys_fetches),
       bypass_(parts.bypass),
       other_pool_(parts.other_pool),
+      carried_(parts.carried),
       demands_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
       background_reads_(environment, max_storage_readers, std::bind_front(&Loader::read_from_storage, this)),
       unknown_reads_ahead_(environment, max_background_learners,
@@ -247,7 +248,8 @@ void Loader::prefetch_if_missing(PageFetch& fetch) {
   if (!fetch.is_missing || entry.residence.is_freed() || acceptable_versions(entry).oldest == no_lsn) {
     return;
   }
-  if (entry.residence.is_being_fetched()) return hasten_fetch(entry, fetch);
+  fetch.is_contended = entry.residence.is_being_fetched();
+  if (fetch.is_contended) return hasten_fetch(entry, fetch);
   const Holder holder = remote_.resolve(fetch.id, entry.holder);
   const bool is_for_storage = remote_.health_of(holder) != memory::Health::up;
   if (is_for_storage && demands_.size() + background_reads_.size() > max_queued_prefetches) return;
@@ -268,8 +270,8 @@ void Loader::give_up_an_old_slice(Entry& entry, const Need& need, uint16_t own_p
   const Frame& frame = Frame::of(*entry.residence.page());
   const bool is_done_with = frame.heat.load(std::memory_order_relaxed) > 0 &&
                             Frames::misses_until(frame) < misses_before_whole_page;
-  if (frame.is_small() && (is_done_with || !frames_.is_recent(frame)))
-    evictor_.try_evict_slice(entry, own_pins);
+  const bool is_forgotten = !frames_.is_recent(frame) && !Frames::is_slice_in_demand(frame);  // F8.
+  if (frame.is_small() && (is_done_with || is_forgotten)) evictor_.try_evict_slice(entry, own_pins);
 }
 
 // L3. None for the whole page.
@@ -302,7 +304,7 @@ bool Loader::make_way_for_long_work(Entry& entry, const PageFetch& fetch) {
 }
 
 void Loader::begin_fetch(Entry& entry, const PageFetch& fetch) {
-  const auto& [id, need, sighting, arrivals, is_missing] = fetch;
+  const auto& [id, need, sighting, arrivals, is_missing, is_contended] = fetch;
   const Purpose purpose = purpose_of(need);
   entry.residence.begin_fetch(purpose);
   if (standbys_fetches_ != nullptr) standbys_fetches_->add(id);
@@ -438,7 +440,8 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
   const Lsn durable = tail_.durable();
   const Lsn first_choice =
       versions.newest < durable ? versions.newest : last_version_before(durable, versions.oldest);
-  Status read = storage_.read(id, first_choice, *copy, priority, deadline);
+  const bool is_carried = carried_ != nullptr && carried_->take(id, first_choice, *copy);
+  Status read = is_carried ? Status() : storage_.read(id, first_choice, *copy, priority, deadline);
   if (read.is(Code::conflict) && first_choice != versions.newest) {
     RETURN_IF_ERROR(tail_.wait_durable(versions.newest, deadline));
     read = storage_.read(id, versions.newest, *copy, priority, deadline);
@@ -448,9 +451,12 @@ Status Loader::read_and_install(PageId id, VersionRange versions, Purpose purpos
     return error(Code::unavailable, "it has changed meanwhile");  // So the caller reads it again.
   }
   RETURN_IF_ERROR(read);
-  storage_answered_at_ = io::now();
-  counters_.storage_read_times.record(io::now() - start);
-  counters_.storage_reads.add();
+  if (!is_carried) {
+    storage_answered_at_ = io::now();
+    counters_.storage_read_times.record(io::now() - start);
+    counters_.storage_reads.add();
+    if (purpose == Purpose::scan) counters_.scan_reads.add();
+  }
   if (directory_.withheld().contains(id, max_lsn)) counters_.withheld_reads.add();
   if (!screen_.is_safe(*copy)) return error(Code::corrupt, "it holds what no primary would write");
 

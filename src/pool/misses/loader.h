@@ -24,6 +24,7 @@
 #include "pool/eviction/evictor.h"
 #include "pool/local/guards.h"
 #include "pool/misses/cache_bypass.h"
+#include "pool/misses/carried_pages.h"
 #include "pool/misses/deciding_reads.h"
 #include "pool/misses/fetch_tag.h"
 #include "pool/misses/install.h"
@@ -58,6 +59,7 @@ class Loader {
     OpenFetches* standbys_fetches = nullptr;  // Null on a primary.
     CacheBypass* bypass = nullptr;            // Null on a standby.
     OtherPoolReader* other_pool = nullptr;    // Likewise.
+    const CarriedPages* carried = nullptr;
   };
 
   Loader(io::Environment& environment, const Parts& parts, const Screen& screen);
@@ -126,6 +128,7 @@ class Loader {
   OpenFetches* const standbys_fetches_;
   CacheBypass* const bypass_;
   OtherPoolReader* const other_pool_;
+  const CarriedPages* const carried_;
   Waiters waiters_;
   std::vector<ArrivalTable> arrival_tables_;  // One for each worker.
   std::atomic<io::Instant> storage_answered_at_{};

@@ -59,8 +59,10 @@ bool OtherPoolReader::install(const memory::Operation& fetch, Bytes copy) {
     loader_.end_fetch_for_want_of_a_frame(fetch.page);
     return true;
   }
-  if (!memory::read_copy(fetch, copy, frame->page) ||
-      screen_.credit_of(frame->page, fetch) != Credit::believed) {
+  const Credit credit =
+      memory::read_copy(fetch, copy, frame->page) ? screen_.credit_of(frame->page, fetch) : Credit::refuted;
+  if (credit != Credit::believed) {
+    if (credit == Credit::unproven) parts_.counters.unproven_copies.add();
     parts_.frames.give_back(*frame);
     return false;
   }

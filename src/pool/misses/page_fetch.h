@@ -20,6 +20,7 @@ struct PageFetch {
   Sighting sighting;
   Arrivals* arrivals = nullptr;  // Of a task on the caller's worker.
   bool is_missing = false;       // The result: pin() would have to wait.
+  bool is_contended = false;     // Another fetch of the page was under way, and may not bring what is needed.
 };
 
 // What the pool knows of a leaf, wherever that is.

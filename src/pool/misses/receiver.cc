@@ -215,7 +215,7 @@ std::optional<Verdict> Receiver::take_slice(const FetchAnswer& answer) {
       copy.is_slice() ? copy.least_extent() + room_bytes : page::page_bytes);
   if (frame == nullptr) return std::nullopt;
   frame->page.assign(copy, frame->extent());
-  parts_.counters.slice_reads.add();
+  if (copy.is_slice()) parts_.counters.slice_reads.add();
   return loader_.install_and_wake(answer.fetch.page, answer.fetch.version, *frame, Origin::memory_node);
 }
 

@@ -10,20 +10,28 @@ bool lies_in(const UncachedRow& row, RootId root) { return row.root == root; }
 
 }  // namespace
 
-void UncachedRows::begin_list(size_t most_rows) {
-  if (lists_[newest_].count > 0) newest_ ^= 1;
-  List& list = lists_[newest_];
-  list.slots.assign(std::bit_ceil(2 * most_rows), nullptr);
-  list.count = 0;
-  list.last = nullptr;
-  list.memory.reset();
-}
-
 UncachedRow*& UncachedRows::slot_for(List& list, auto place, Bytes key) {
   for (size_t index = list.first_slot_of(key);; ++index) {
     UncachedRow*& slot = list.slots[index & (list.slots.size() - 1)];
     if (slot == nullptr || (lies_in(*slot, place) && page::compare_keys(slot->key, key) == 0)) return slot;
   }
+}
+
+void UncachedRows::begin_list(size_t most_rows) {
+  constexpr size_t most_bytes_of_a_joined_list = 384 * KiB;  // UR2.
+  const bool joins = lists_[newest_].memory.used_bytes() <= most_bytes_of_a_joined_list;
+  if (!joins) newest_ ^= 1;
+  List& list = lists_[newest_];
+  if (!joins) {
+    list.count = 0;
+    list.first = list.last = nullptr;
+    list.memory.reset();
+  } else if (list.count + most_rows <= list.slots.size() / 2) {
+    return;
+  }
+  list.slots.assign(std::bit_ceil(2 * (list.count + most_rows)), nullptr);
+  for (UncachedRow* row = list.first; row != nullptr; row = row->next)
+    slot_for(list, row->leaf, row->key) = row;
 }
 
 UncachedRow* UncachedRows::add(PageId leaf, RootId root, Bytes key) {
@@ -33,7 +41,8 @@ UncachedRow* UncachedRows::add(PageId leaf, RootId root, Bytes key) {
   const ChargedTo owner(account_);
   auto* const row =
       new (list.memory.allocate(sizeof(UncachedRow))) UncachedRow{leaf, root, list.memory.copy(key)};
-  if (UncachedRow* const previous = std::exchange(list.last, row)) previous->next = row;
+  (list.last != nullptr ? list.last->next : list.first) = row;
+  list.last = row;
   return slot_for(list, leaf, key) = row;
 }
 

@@ -3,7 +3,8 @@
 //   UR1. A row is what its leaf held for the key at one version. Nobody keeps it current, so its reader must
 //        compare that version with the leaf's (R2).
 //   UR2. It keeps the rows of the last two lists, since a statement may begin a list before it has changed
-//        all rows of the one before.
+//        all rows of the one before. While they are few, it keeps those of earlier lists too: a batch may lock its
+//        rows, insert others, and only then change the first.
 #pragma once
 
 #include <absl/hash/hash.h>
@@ -35,7 +36,7 @@ struct UncachedRow {
   Lsn version = no_lsn;
   std::optional<Bytes> value = {};
   size_t leaf_free_bytes = 0;
-  const UncachedRow* next = nullptr;
+  UncachedRow* next = nullptr;
   bool is_counted = false;  // In PageReads.
 };
 
@@ -59,6 +60,7 @@ class UncachedRows {
 
     std::vector<UncachedRow*> slots{nullptr};  // A power of two, and at most half full.
     size_t count = 0;
+    UncachedRow* first = nullptr;
     UncachedRow* last = nullptr;
     BumpAllocator memory{16 * KiB};
   };

@@ -10,9 +10,9 @@ using namespace std::chrono_literals;
 constexpr io::Duration layout_polling_interval = 20ms;
 constexpr io::Duration patience = 10s;
 constexpr size_t blocks_per_step = 4096;
-// A list costs the node and the primary some 50 us each, which a fetch may have to wait for. A node of 8
-// million pages takes 16 s.
-constexpr size_t lists_at_once = 4;
+// A list costs the node and the primary some 12 us each, which a fetch may have to wait for. A node of 8
+// million slots takes 16 s.
+constexpr size_t lists_at_once = 16;
 constexpr io::Duration time_for_those_lists = 4ms;
 
 }  // namespace

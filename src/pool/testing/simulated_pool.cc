@@ -77,6 +77,7 @@ void SimulatedPool::start_node(size_t node) {
   io::Machine& host = machine(node);
   if (!host.is_up()) host.restart();
   memory::NodeOptions options{{host.name(), 7000}, cluster, options_.node_pages * page::page_bytes};
+  options.compression = options_.compression;
   if (options_.keeps_memory) {
     options.open_segment = [&](size_t bytes) {
       return kept_segments_.try_emplace(node, std::make_shared<memory::Segment>(bytes)).first->second;

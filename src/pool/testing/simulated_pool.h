@@ -26,6 +26,7 @@ class SimulatedPool {
     uint64_t refill_pages_per_second = 8000;
     DirectoryOptions directory;
     bool keeps_memory = false;  // Each node's segment outlives it.
+    memory::Compression compression = memory::Compression::when_full;
   };
 
   // Formats all pages, and then tells the story as a task of the primary.

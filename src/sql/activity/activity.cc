@@ -1,5 +1,7 @@
 #include "sql/activity/activity.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <mutex>
 
@@ -24,6 +26,13 @@ std::optional<Time> time_if_set(const std::atomic<Time>& time) {
 // Another thread may have read `now` before the start.
 io::Duration elapsed(const std::atomic<io::Instant>& start, io::Instant now) {
   return std::max(now - start.load(std::memory_order_relaxed), io::Duration(0));
+}
+
+// That of CREATE or ALTER SUBSCRIPTION may hold a password. The text may have been cut off, so it is not parsed.
+void hide_connection_string(std::string& query) {
+  static const LazyRE2 string = {
+      R"((?is)(\b(?:create|alter)\b.+?\bsubscription\b.+?\bconnection)(?:\W|[eE]').*)"};
+  RE2::Replace(&query, *string, R"(\1 ...)");
 }
 
 }  // namespace
@@ -53,7 +62,7 @@ Activity::Activity(ActivityRegistry& registry, int32_t backend_id, const Setting
       peer_(peer),
       user_(settings.user()),
       database_(settings.database()),
-      session_start_(state_change_) {
+      session_start_(state_change_.load()) {
   transaction.set_tag(TransactionTag{static_cast<uint32_t>(backend_id)});
   show_settings();
   registry.add(*this);
@@ -67,6 +76,11 @@ std::string_view Activity::statement_for_refusal(int64_t start) {
       !statement_.empty() ? statement_ : std::string_view(lent != nullptr ? *lent : query_);
   const std::pair refused(text.data(), start);
   return std::exchange(last_refused_, refused) == refused ? clip_text(text, max_query_bytes) : text;
+}
+
+void Activity::continue_session(io::WallTime start, std::string_view last_query) {
+  session_start_ = start;
+  show_query(last_query);
 }
 
 void Activity::show_query(std::string_view text) {
@@ -207,6 +221,7 @@ ActivityReport Activity::report() const {
   // A statement is shown before it is checked. One stray byte would make the viewer's driver refuse the
   // whole of pg_stat_activity.
   replace_invalid_utf8(report.query);
+  hide_connection_string(report.query);
   return report;
 }
 
@@ -239,11 +254,29 @@ std::optional<io::Address> Activity::client() const {
   return peer_ == nullptr ? std::nullopt : std::optional(peer_->address());
 }
 
+void Activity::interrupt() {
+  has_cancel_request_ = true;
+  transaction_.cancel();
+}
+
+bool Activity::cancel() {
+  const bool is_noted =
+      peer_ == nullptr || registry_.stops().note_cancel(backend_id_, peer_->request_under_way());
+  interrupt();
+  return is_noted;
+}
+
+bool Activity::terminate_for_good() {
+  const bool is_noted = registry_.stops().note_end(backend_id_, Stops::Importance::high);
+  terminate();
+  return is_noted;
+}
+
 void Activity::terminate() {
   io::Instant never = io::no_deadline;
   terminated_at_.compare_exchange_strong(never, io::now());
   is_terminated_ = true;
-  cancel();
+  interrupt();
   if (peer_ != nullptr) peer_->stop_listening();
 }
 
@@ -252,7 +285,7 @@ void Activity::end_if_abandoned() {
   if (!is_terminated()) {
     if (peer_->has_gone()) terminate();
   } else if (io::now() - terminated_at_.load() >= time_for_farewell) {
-    cancel();
+    interrupt();
     peer_->hang_up();
   }
 }
@@ -264,7 +297,7 @@ bool Activity::end_if_idle_blocker(io::Instant blocked_after) {
   const io::Instant idle_since = state_began_.load(std::memory_order_relaxed);
   if (timeout.count() == 0 || idle_since > std::min(blocked_after, io::now() - timeout)) return false;
   was_idle_blocker_ = true;
-  terminate();
+  terminate_for_good();
   return true;
 }
 

@@ -82,6 +82,8 @@ class Activity {
   }
   const std::string& database() const { return database_; }
   void set_database_oid(DatabaseOid oid) { database_oid_ = oid; }  // By the session, as it logs in.
+  // For a session that was dormant.
+  void continue_session(io::WallTime start, std::string_view last_query);
   void show_query(std::string_view text);
   // The same without reading the text, which for a prepared statement is seldom in the processor's cache.
   // Its owner must take it back before it goes.
@@ -132,16 +134,17 @@ class Activity {
   // Their backend ids. Zero stands for work of the database's own.
   std::vector<int32_t> blockers() const;
 
-  void cancel() {
-    has_cancel_request_ = true;
-    transaction_.cancel();
-  }
+  // False if a gateway could have the request run again, since there is no room among the Stops.
+  bool cancel();
   // The engine forgets a cancel request at each step of a statement. This lasts for the client's whole
   // request.
   bool has_cancel_request() const { return has_cancel_request_; }
   void forget_cancel_request() { has_cancel_request_.store(false, std::memory_order_relaxed); }
   // Fails the running statement and every later one, and wakes the session if it waits for its client.
+  // A gateway that has not heard of this may resume the session.
   void terminate();
+  // The same, but it is noted among the Stops. False as for cancel().
+  bool terminate_for_good();
   bool is_terminated() const { return is_terminated_.load(); }
   // Terminates a session whose client has gone, and cuts off one that was terminated a while ago.
   void end_if_abandoned();
@@ -153,6 +156,7 @@ class Activity {
   Peer* peer() const { return peer_; }
 
  private:
+  void interrupt();
   void read_clocks();
   void advance_clocks();
   void log_as_slow(io::Duration time, std::string_view outcome, std::string_view text);
@@ -195,7 +199,7 @@ class Activity {
   const User user_;
   const std::string database_;
   DatabaseOid database_oid_{};
-  const io::WallTime session_start_;
+  std::atomic<io::WallTime> session_start_;
 };
 
 // As a value of type timestamptz.

@@ -26,6 +26,18 @@ TEST(Activity, PagesCountForTheTaskThatUsedThem) {
   });
 }
 
+TEST(Activity, AWaitForAnAdvisoryLockIsShownAsOne) {
+  with_engine([](TestEngine& engine) {
+    TestSession holder(engine);
+    TestSession waiter(engine);
+    holder.must("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    waiter.start_blocked("SELECT pg_advisory_xact_lock(1)");
+    EXPECT_EQ(holder("SELECT wait_event FROM pg_stat_activity WHERE wait_event_type = 'Lock'"), "advisory");
+    holder.must("COMMIT");
+    waiter.finish();
+  });
+}
+
 TEST(Activity, AStatementThatIsNotUtf8DoesNotSpoilTheViewForOthers) {
   with_engine([](TestEngine& engine) {
     TestSession sender(engine);

@@ -84,13 +84,20 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings, std::vector<int32_t>& l
   };
   std::map<std::pair<TreeId, LockKind>, Answer> answers;
   WaitGraph graph;
+  ClientMachines::ByHost machines;
   const io::Instant now = io::now();
   const auto look_at = [&](Activity& session) {
     const double transaction_s = io::to_seconds(now - session.transaction_began().value_or(now));
     findings.oldest_transaction_s = std::max(findings.oldest_transaction_s, transaction_s);
     if (transaction_s >= io::to_seconds(interval)) lingering.push_back(session.backend_id());
-    if (session.peer() != nullptr && session.last_work(now) > last_work())
-      last_work_ = session.last_work(now);
+    if (const Peer* const peer = session.peer()) {
+      const io::Instant worked = session.last_work(now);
+      if (worked > last_work()) last_work_ = worked;
+      if (worked > now - ClientMachines::recently) {
+        ClientMachines::Machine& machine = machines[peer->nearest_host()];
+        machine = {std::max(machine.last_heard, worked), machine.sessions + 1};
+      }
+    }
     const io::Duration active_for = session.active_for(now);
     if (active_for >= interval || session.is_terminated()) session.end_if_abandoned();
     if (active_for < shortest_wait) return;
@@ -107,6 +114,7 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings, std::vector<int32_t>& l
     graph.add({session.backend_id(), *locks.awaited, locks.waited}, answer.blockers);
   };
   sessions_.for_each(look_at).ignore();  // Nothing interrupts this task.
+  sessions_.machines().note_work(machines);
   return graph;
 }
 

@@ -10,8 +10,11 @@
 #include "base/latch.h"
 #include "base/metrics.h"
 #include "sql/activity/activity.h"
+#include "sql/activity/client_machines.h"
+#include "sql/activity/dormant_activity.h"
 #include "sql/activity/slow_log.h"
 #include "sql/activity/statement_statistics.h"
+#include "sql/activity/stops.h"
 
 namespace spillway::sql {
 
@@ -24,14 +27,22 @@ class ActivityRegistry {
 
   StatementStatistics& statements() { return statements_; }
   SlowLog& slow_log() { return slow_log_; }
+  Stops& stops() { return stops_; }
+  ClientMachines& machines() { return machines_; }
 
-  // False if there is no such session.
+  // These two pass over dormant sessions, which hold nothing and wait for nobody. False if there is no such session.
   bool visit(int32_t backend_id, Visitor visitor);
   // In the order of their ids. Sessions may come and go meanwhile. It passes preemption points.
   Status for_each(Visitor visitor);
+  // These three include dormant sessions. One that is falling asleep or waking is visited in both forms.
+  Result<std::vector<int32_t>> all_ids();
+  bool visit_any(int32_t backend_id, const auto& visitor) { return visit(backend_id, visitor, visitor); }
   std::optional<ActivityReport> report_of(int32_t backend_id);
   // Empty if it is not waiting, or there is no such session.
   std::vector<int32_t> blockers_of(int32_t backend_id);
+
+  void add(DormantActivity& activity);
+  void remove(const DormantActivity& activity);
 
   spillway::Counter records;  // Requests that have run as such (pgwire/queries/pipeline_runner.h).
   spillway::Counter record_batches;
@@ -39,13 +50,17 @@ class ActivityRegistry {
  private:
   friend class Activity;
 
+  bool visit(int32_t backend_id, Visitor awake, absl::FunctionRef<void(DormantActivity&)> dormant);
   void add(Activity& activity);
   void remove(const Activity& activity);
 
   StatementStatistics statements_;
   SlowLog slow_log_;
+  Stops stops_;
+  ClientMachines machines_;
   Latch latch_;
   std::map<int32_t, Activity*> sessions_;
+  std::map<int32_t, DormantActivity*> dormant_;
 };
 
 }  // namespace spillway::sql

@@ -40,6 +40,7 @@ uint64_t Catalog::begin_ddl() {
   };
   // Unbounded: each attempt ends, and an outage ends all that wait (AQ1).
   if (!is_stored_) or_fail(storing_.run(io::no_deadline, store));
+  or_fail(lease_.announce_change());
   return ++ddl_clock_;
 }
 

@@ -20,6 +20,7 @@
 #include "sql/catalog/rights.h"
 #include "sql/catalog/role_upgrade.h"
 #include "sql/catalog/schema_history.h"
+#include "sql/catalog/schema_lease.h"
 #include "sql/catalog/seal.h"
 #include "sql/catalog/setting_defaults.h"
 #include "sql/catalog/temporaries.h"
@@ -70,6 +71,7 @@ class Catalog {
   TemporaryRegistry& temporaries() { return temporaries_; }
   Revocations& revocations() { return revocations_; }
   ServerDefaults& server_defaults() { return server_defaults_; }
+  SchemaLease& lease() { return lease_; }
   Seal& seal() { return seal_; }
   AuthorityCache& authorities() { return authorities_; }
   Database& database() { return database_; }
@@ -88,6 +90,7 @@ class Catalog {
   BuildRegistry builds_;
   TemporaryRegistry temporaries_;
   Revocations revocations_;
+  SchemaLease lease_;
   AuthorityCache authorities_;
   RoleUpgrade role_upgrade_;
   ServerDefaults server_defaults_;

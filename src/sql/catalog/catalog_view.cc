@@ -275,6 +275,12 @@ Status CatalogView::commit(const std::function<void(LogPosition)>& on_placed) {
   if (changes_.empty()) return on_placed ? transaction_.commit_version(on_placed) : transaction_.commit();
   const auto first_temporary = changes_.lower_bound(temporary_namespace_id);
   const ObjectChanges shared(changes_.begin(), first_temporary);
+  const SchemaLease::Change change(catalog_.lease());
+  if (Status waited = shared.empty() ? Status() : change.await_end_of_lease(); !waited.ok()) {
+    transaction_.rollback();
+    roll_back_to({});
+    return waited;
+  }
   Status committed = transaction_.commit_version([&](LogPosition end) {
     if (!shared.empty()) catalog_.publish(shared, end);
     for (auto own = first_temporary; own != changes_.end(); ++own) {

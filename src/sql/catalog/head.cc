@@ -23,12 +23,13 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/formats.h"
 
 namespace spillway::sql {
 namespace {
 
 constexpr Bytes magic = "spillway head";
-constexpr uint8_t format_version = 1;
+constexpr uint8_t format_version = formats::signed_head.version;
 
 }  // namespace
 

@@ -10,17 +10,20 @@ namespace {
 // The note of a check that this version has begun is the first, followed by any of the others.
 constexpr Bytes check_begun = "0.5.0 begun";
 constexpr Bytes old_expressions = " old";
+constexpr Bytes names_bound = " names";
 constexpr Bytes harm_found = "harm";  // 0.4.0 wrote this alone.
 constexpr Bytes checked_by_0_4_0 = "0.4.0";
 
 }  // namespace
 
 UpgradeStage UpgradeStage::decode(Bytes note) {
-  if (note == txn::indexes_current) return {.is_done = true, .is_withdrawal_stored = true};
+  if (note == txn::indexes_current)
+    return {.is_done = true, .is_withdrawal_stored = true, .has_bound_names = true};
   const bool has_begun = note.starts_with(check_begun);
   return {
       .is_withdrawal_stored = has_begun,
       .has_old_expressions = has_begun ? note.find(old_expressions) != Bytes::npos : note != checked_by_0_4_0,
+      .has_bound_names = has_begun && note.find(names_bound) != Bytes::npos,
       .has_found_harm = note.ends_with(harm_found)};
 }
 
@@ -29,6 +32,7 @@ std::string UpgradeStage::encode() const {
   CHECK(is_withdrawal_stored);
   std::string note(check_begun);
   if (has_old_expressions) note += old_expressions;
+  if (has_bound_names) note += names_bound;
   if (has_found_harm) note.append(" ").append(harm_found);
   return note;
 }
@@ -46,9 +50,12 @@ std::shared_ptr<const Object> with_indexes_withdrawn(std::shared_ptr<const Objec
   const Table* const table = object->as<Table>();
   if (stage.is_withdrawal_stored || table == nullptr || table->is_partitioned()) return object;
   const auto is_in_doubt = [](const Index& index) { return !index.is_primary() && index.is_built(); };
-  if (std::ranges::none_of(table->indexes, is_in_doubt)) return object;
+  if (std::ranges::none_of(table->indexes, is_in_doubt) &&
+      std::ranges::none_of(table->columns, &Column::is_generated))
+    return object;
   auto changed = std::make_shared<Table>(*table);
   for (Index& index : changed->indexes) index.is_sound &= !is_in_doubt(index);
+  for (Column& column : changed->columns) column.is_outdated = column.is_generated;
   return changed;
 }
 

@@ -21,6 +21,7 @@ struct UpgradeStage {
   bool is_withdrawal_stored = false;
   // Versions before 0.4.0 gave some expressions other values, and may have computed what is stored.
   bool has_old_expressions = false;
+  bool has_bound_names = false;  // repair/name_upgrade.h.
   bool has_found_harm = false;
 };
 

@@ -19,8 +19,8 @@ void Object::set_comment(ObjectAddress address, std::string_view text) {
 }
 
 std::string_view name_of(ObjectKind kind) {
-  constexpr std::array names = {"database", "schema", "table",    "sequence",
-                                "view",     "type",   "function", "publication"};
+  constexpr std::array names = {"database", "schema",   "table",       "sequence",    "view",
+                                "type",     "function", "publication", "subscription"};
   return names.at(static_cast<size_t>(kind) - 1);
 }
 

@@ -43,7 +43,8 @@ enum class ObjectKind : uint8_t {
   view,
   type,
   function,
-  publication
+  publication,
+  subscription
 };
 
 // An object, a part of one that has an id of its own (an index or a check), or a column.

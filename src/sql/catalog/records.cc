@@ -14,6 +14,9 @@
 //                                               crash
 //   f, four zeros                               The replication slots, and the trees of the change feed
 //                                               (sql/feed/feed_record.h)
+//   i, four zeros                               How far transactions' ids are reserved, and the trees of those that
+//                                               have committed (sql/state/transaction_ids.h)
+//   l, a subscription's id (4)                  The publisher's position up to which it has applied changes
 //   n, the parent's id (4), a name              Never stored. DDL locks this key to claim the name
 //   r, a user's name, or nothing for all users  The defaults of ALTER ROLE and ALTER DATABASE: a database's
 //                                               name, a setting and its value for each
@@ -41,6 +44,7 @@
 #include "sql/catalog/sequence.h"
 #include "sql/catalog/stored_function.h"
 #include "sql/catalog/stored_view.h"
+#include "sql/catalog/subscription.h"
 #include "sql/catalog/table_check.h"
 #include "sql/catalog/user_type.h"
 
@@ -93,8 +97,9 @@ void fields(auto& io, MaybeConst<Check> auto& check) {
 
 void fields(auto& io, MaybeConst<ForeignKey> auto& key) {
   io(key.id, key.name, key.columns, key.parent, key.parent_columns, key.parent_index, key.on_update,
-     key.on_delete, key.matches_full, key.is_deferrable, key.is_initially_deferred, key.is_valid,
-     key.inherited_from);
+     key.on_delete, key.matches_full, key.is_deferrable, key.is_initially_deferred);
+  io.in_one_byte(key.is_valid, key.is_off_for_child, key.is_off_for_parent);
+  io(key.inherited_from);
 }
 
 void fields(auto& io, MaybeConst<PartitionKey> auto& key) { io(key.strategy, key.columns); }
@@ -126,6 +131,16 @@ void fields(auto& io, MaybeConst<Table> auto& table) {
 void fields(auto& io, MaybeConst<Publication> auto& publication) {
   io(publication.key, publication.has_all_tables, publication.tables, publication.actions,
      publication.via_root);
+}
+
+void fields(auto& io, MaybeConst<SubscribedTable> auto& table) {
+  io(table.id, table.schema, table.name, table.state, table.start);
+}
+
+void fields(auto& io, MaybeConst<Subscription> auto& subscription) {
+  io(subscription.key, subscription.revision, subscription.connection, subscription.publications,
+     subscription.slot, subscription.tables, subscription.listed_at, subscription.skipped,
+     subscription.is_enabled, subscription.disables_on_error);
 }
 
 void fields(auto& io, MaybeConst<Sequence> auto& sequence) {
@@ -179,8 +194,8 @@ void fields(auto& io, MaybeConst<Rule> auto& rule) { io(rule.id, rule.name, rule
 
 // These end a record, which may also stop short of them.
 void later_fields(auto& io, MaybeConst<Table> auto& table) {
-  for (auto& column : table.columns) io(column.is_generated);
-  for (auto& index : table.indexes) io(index.equates_nulls);
+  for (auto& column : table.columns) io.in_one_byte(column.is_generated, column.is_outdated);
+  for (auto& index : table.indexes) io.in_one_byte(index.equates_nulls, index.is_inverted);
   for (auto& key : table.foreign_keys) io(key.set_on_delete);
   for (auto& trigger : table.triggers) io(trigger.old_table, trigger.new_table);
   io(table.rules);
@@ -306,6 +321,8 @@ struct Reader {
         return object<StoredFunction>();
       case ObjectKind::publication:
         return object<Publication>();
+      case ObjectKind::subscription:
+        return object<Subscription>();
     }
     fail(sqlstate::data_corrupted, "the catalog has an object of an unknown kind");
   }
@@ -413,6 +430,7 @@ std::string encode_object(const Object& object) {
   if (const auto* type = object.as<UserType>()) write(*type);
   if (const auto* function = object.as<StoredFunction>()) write(*function);
   if (const auto* publication = object.as<Publication>()) write(*publication);
+  if (const auto* subscription = object.as<Subscription>()) write(*subscription);
   if (const auto* table = object.as<Table>()) {
     later_fields(write, *table);
     if (table->definition) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/formats.h"
 #include "spillway/transaction.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/object.h"
@@ -19,6 +20,8 @@ enum class RecordKind : char {
   counter = 'c',
   object = 'd',
   replication_slots = 'f',
+  transaction_ids = 'i',
+  applied_position = 'l',
   name = 'n',
   user_defaults = 'r',
   server_defaults = 's',
@@ -28,7 +31,7 @@ enum class RecordKind : char {
 };
 
 // Formats 1 to 4 were those of the old tables.
-inline constexpr uint8_t catalog_format = 5;
+inline constexpr uint8_t catalog_format = formats::catalog.version;
 // Fails on any other.
 void require_catalog_format(uint8_t format);
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/formats.h"
 #include "base/memory_account.h"
 #include "sql/catalog/record_fields.h"
 #include "sql/catalog/seal.h"
@@ -15,7 +16,7 @@ namespace spillway::sql {
 namespace {
 
 // No user of 0.2.0 has one of these as its first byte.
-constexpr uint8_t role_format = 0x0d;
+constexpr uint8_t role_format = formats::role.version;
 // That of 0.4.0, without the count of lockouts.
 constexpr uint8_t second_role_format = 0x0e;
 // That of 0.3.0. Its last flag meant something else, and each membership had one more.

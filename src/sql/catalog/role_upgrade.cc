@@ -34,11 +34,14 @@ Roles former_writers(Rights& rights) {
 
 class Upgrade {
  public:
-  explicit Upgrade(Catalog& catalog) : seal_(catalog.seal()), transaction_(catalog.database()) {}
+  explicit Upgrade(Catalog& catalog)
+      : lease_(catalog.lease()), seal_(catalog.seal()), transaction_(catalog.database()) {}
 
   void run() {
     const Roles writers = former_writers(rights_);
     if (writers.empty()) return;
+    const SchemaLease::Change change(lease_);
+    or_fail(change.await_end_of_lease());
     or_fail(transaction_.begin({.isolation = Isolation::read_committed}));
     transaction_.begin_statement({.lock_timeout = longest_wait_for_a_lock});
     for (const auto& [name, role] : writers) upgrade_role(name);
@@ -62,6 +65,7 @@ class Upgrade {
     or_fail(seal_.write(transaction_, changes_, key, role->encode(), Revokes::no));
   }
 
+  SchemaLease& lease_;
   Seal& seal_;
   Transaction transaction_;
   SealedChanges changes_;

@@ -30,8 +30,10 @@ std::string qualified_name(const Schema& schema, ObjectId name_space, std::strin
 }
 
 SearchPath::SearchPath(const Schema& schema, std::optional<ObjectId> database,
-                       std::span<const std::string> names)
-    : database_(database), has_temporaries_(schema.holder_of(temporary_namespace_id) != nullptr) {
+                       std::span<const std::string> names, bool is_replica)
+    : database_(database),
+      has_temporaries_(schema.holder_of(temporary_namespace_id) != nullptr),
+      is_replica_(is_replica) {
   std::set<ObjectId> seen;
   for (const std::string& name : names) {
     const std::optional<ObjectId> id = find_namespace(schema, name);

@@ -27,12 +27,15 @@ std::string qualified_name(const Schema& schema, ObjectId name_space, std::strin
 class SearchPath {
  public:
   SearchPath() = default;  // Only pg_catalog, in no database.
-  SearchPath(const Schema& schema, std::optional<ObjectId> database, std::span<const std::string> names);
+  SearchPath(const Schema& schema, std::optional<ObjectId> database, std::span<const std::string> names,
+             bool is_replica = false);
 
   // Nothing if the session's database was dropped while it logged in.
   std::optional<ObjectId> database() const { return database_; }
   // As the setting lists them. The first is the current schema, in which relations are created.
   std::span<const ObjectId> listed() const { return listed_; }
+  // Whether session_replication_role is `replica`. It decides which triggers, rules and foreign keys a plan has.
+  bool is_replica() const { return is_replica_; }
   // With pg_temp and pg_catalog in front, unless the setting gives them a place.
   std::vector<ObjectId> searched() const;
 
@@ -42,12 +45,14 @@ class SearchPath {
 
   bool operator==(const SearchPath&) const = default;
   bool operator<(const SearchPath& other) const {
-    return std::tie(database_, listed_) < std::tie(other.database_, other.listed_);
+    return std::tie(database_, is_replica_, listed_) <
+           std::tie(other.database_, other.is_replica_, other.listed_);
   }
 
  private:
   std::optional<ObjectId> database_;
-  bool has_temporaries_ = false;             // Then the schema is private, and no plan is shared.
+  bool has_temporaries_ = false;  // Then the schema is private, and no plan is shared.
+  bool is_replica_ = false;
   absl::InlinedVector<ObjectId, 4> listed_;  // Every statement compares it, so it needs no other cache line.
 };
 

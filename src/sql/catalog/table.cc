@@ -66,7 +66,10 @@ std::vector<TreeId> Table::trees() const {
 bool differ_only_in_names(const Table& one, const Table& other) {
   const auto rules_of = [](const Column& column) {
     return std::tuple(column.type, column.not_null, std::string_view(column.default_text), column.identity,
-                      column.identity_sequence, column.domain, column.is_generated);
+                      column.identity_sequence, column.domain, column.is_generated, column.is_outdated);
+  };
+  const auto state_of = [](const ForeignKey& key) {
+    return std::tuple(key.id, key.is_off_for_child, key.is_off_for_parent);
   };
   return one.trees() == other.trees() && one.fields == other.fields && one.triggers == other.triggers &&
          one.rules == other.rules && one.is_populated == other.is_populated &&
@@ -75,8 +78,21 @@ bool differ_only_in_names(const Table& one, const Table& other) {
          std::ranges::equal(one.columns, other.columns, {}, rules_of, rules_of) &&
          one.inherited_triggers == other.inherited_triggers &&
          std::ranges::equal(one.indexes, other.indexes, {}, &Index::is_sound, &Index::is_sound) &&
-         std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, &ForeignKey::id, &ForeignKey::id) &&
+         std::ranges::equal(one.foreign_keys, other.foreign_keys, {}, state_of, state_of) &&
          std::ranges::is_permutation(one.checks, other.checks, {}, &Check::id, &Check::id);
+}
+
+bool has_terms(const Table& table, const IndexColumn& part) {
+  const Type type = type_of(table, part);
+  const std::string& operators = part.operator_class;
+  if (type.is_array) return operators.empty() || operators == "array_ops";
+  return type.is(TypeId::jsonb) &&
+         (operators.empty() || operators == "jsonb_ops" || operators == "jsonb_path_ops");
+}
+
+bool can_be_inverted(const Table& table, const Index& index) {
+  return index.method == "gin" &&
+         std::ranges::any_of(index.columns, [&](const IndexColumn& part) { return has_terms(table, part); });
 }
 
 bool has_kept_names(const Table& old, const Table& now) {

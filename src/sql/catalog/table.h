@@ -41,6 +41,8 @@ struct Column {
   ObjectId identity_sequence{};
   ObjectId domain{};          // Zero unless it was declared with one.
   bool is_generated = false;  // Then `default_text` computes it from the other columns.
+  bool is_outdated =
+      false;  // An earlier version has computed a value that is stored (RU5 in rule_upgrade.h).
 };
 
 // A place in the value of a stored row (sql/rows/row_format.h).
@@ -71,7 +73,7 @@ struct IndexColumn {
   bool is_nullable = false;     // The keys have room for NULL. That stays so if the column becomes NOT NULL.
   std::string expression = {};  // SQL.
   Type type = {};               // Of the expression.
-  std::string operator_class = {};  // Only shown.
+  std::string operator_class = {};  // Only shown, unless the index is inverted.
 };
 
 enum class IndexKind : uint8_t { primary_key, unique_constraint, unique, plain };
@@ -79,8 +81,10 @@ enum class IndexKind : uint8_t { primary_key, unique_constraint, unique, plain }
 struct Index {
   bool is_primary() const { return kind == IndexKind::primary_key; }
   bool is_unique() const { return kind != IndexKind::plain; }
-  // One of another method, such as GIN, has a name and a definition but no entries.
+  // Whether it has entries in the order of its columns. One of another method is inverted, or else has a name
+  // and a definition but no entries.
   bool is_built() const { return method == "btree" || method == "hash"; }
+  bool has_entries() const { return is_built() || is_inverted; }
   // Whether every row has an entry, whose key holds just columns.
   bool is_simple() const {
     return predicate.empty() && is_built() && std::ranges::none_of(columns, &IndexColumn::is_computed);
@@ -101,6 +105,9 @@ struct Index {
   // needs its word on a key fails.
   bool is_sound = true;
   bool equates_nulls = false;  // NULLS NOT DISTINCT.
+  // Its tree has an entry for each term of each row (sql/rows/terms.h). This changes only together with the
+  // tree, since a GIN index from before 0.5.0 has an empty one.
+  bool is_inverted = false;
 };
 
 struct Check {
@@ -139,6 +146,9 @@ struct ForeignKey {
   ObjectId inherited_from{};  // As for an index.
   // The places in `columns` that ON DELETE SET NULL or SET DEFAULT has named. Empty for all.
   std::vector<uint16_t> set_on_delete = {};
+  // After DISABLE TRIGGER ALL on that table, whose writes then neither check it nor act on it.
+  bool is_off_for_child = false;
+  bool is_off_for_parent = false;
 };
 
 // DO INSTEAD NOTHING, the only kind that there is.
@@ -244,6 +254,11 @@ void for_each_text_of(MaybeConstIndex& index, Visit visit) {
 inline Type type_of(const Table& table, const IndexColumn& part) {
   return part.is_computed() ? part.type : table.columns[part.column].type;
 }
+
+// Whether it is a jsonb or an array, with an operator class that an inverted index can stand for.
+bool has_terms(const Table& table, const IndexColumn& part);
+// Its other parts, such as those of btree_gin and pg_trgm, are then only recorded.
+bool can_be_inverted(const Table& table, const Index& index);
 
 // Whether a plan for the one writes the right rows into the other.
 bool differ_only_in_names(const Table& one, const Table& other);

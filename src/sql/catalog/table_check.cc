@@ -46,7 +46,7 @@ bool is_sound(const Index& index, const Table& table) {
   return index.kind <= IndexKind::plain && index.is_primary() == (&index == table.primary_key()) &&
          index.is_primary() == (index.tree == table.tree) && !index.columns.empty() &&
          std::ranges::all_of(index.columns, is_sound_part) && (index.is_simple() || !index.is_constraint()) &&
-         (index.is_built() || !index.is_unique()) &&
+         (index.is_built() || !index.is_unique()) && (!index.is_inverted || can_be_inverted(table, index)) &&
          std::ranges::all_of(index.included, [&](uint16_t column) { return column < table.columns.size(); });
 }
 

@@ -41,8 +41,9 @@ struct Trigger {
   std::string new_table;
 };
 
-// No session is a replica.
-constexpr bool fires_in_state(char enabled) { return enabled == 'O' || enabled == 'A'; }
+constexpr bool fires_in_state(char enabled, bool is_replica) {
+  return enabled == 'A' || enabled == (is_replica ? 'R' : 'O');
+}
 
 // A row trigger of a partitioned table that is enabled otherwise in one of its partitions.
 struct InheritedTrigger {

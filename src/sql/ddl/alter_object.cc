@@ -5,6 +5,7 @@
 #include "sql/ddl/owners.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_draft.h"
+#include "sql/planner/inlined_calls.h"
 #include "sql/planner/table_rules.h"
 #include "sql/users/accounts.h"
 
@@ -49,6 +50,9 @@ void set_name(const std::shared_ptr<const Object>& holder, std::string_view old_
     return rename_in_table(table, old_name, name, execution);
   if (holder->kind() == ObjectKind::function) {
     StoredFunction function = *holder->as<StoredFunction>();
+    reject(name != function.name && is_used_by_index(*session.catalog.schema(), function) &&
+               may_name_itself(function),
+           "renaming a function that an index uses, and whose body has its name,");
     function.name = name;
     function.make_key();
     claim_function_key(session, function.parent, function);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "io/tasks/clock.h"
+#include "io/tasks/preemption.h"
 #include "io/tasks/task.h"
 #include "sql/activity/registry.h"
 #include "sql/catalog/engine_errors.h"
@@ -83,12 +84,21 @@ void await_end_of_sessions(SessionState& session, const std::set<std::string>& n
   const Authority& user = session.rights.authority();
   for (const io::Deadline deadline = io::after(patience_with_sessions);;) {
     auto in_use = names.end();
-    or_fail(session.activity.registry().for_each([&](Activity& other) {
+    const auto look_at = [&](auto& other) {
       if (!names.contains(other.database())) return;
       in_use = names.find(other.database());
-      if (terminates && user.may_stop(other.user()) && !other.is_terminated()) other.terminate();
-    }));
-    if (in_use == names.end()) return;
+      if (terminates && user.may_stop(other.user()) && !other.is_terminated()) other.terminate_for_good();
+    };
+    ActivityRegistry& sessions = session.activity.registry();
+    for (const int32_t id : or_fail(sessions.all_ids())) {
+      or_fail(io::preemption_point());
+      sessions.visit_any(id, look_at);
+    }
+    if (in_use == names.end()) {
+      // The commit then lies behind their stops in the log. If that is full, the commit fails.
+      if (terminates) sessions.stops().await_log();
+      return;
+    }
     if (io::now() >= deadline)
       fail(sqlstate::object_in_use, R"(database "{}" is being accessed by other users)", *in_use);
     or_fail(io::sleep_for(std::chrono::milliseconds(10)));

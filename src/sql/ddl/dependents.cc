@@ -7,6 +7,7 @@
 #include "io/tasks/clock.h"
 #include "io/tasks/task.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/catalog/subscription.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/partitions.h"
 #include "sql/ddl/publications.h"
@@ -242,6 +243,9 @@ class Dropper {
       if (const auto* publication = schema().find<Publication>(id);
           publication != nullptr && publication->parent == session_.database())
         session_.block.captured_changes(session_).gaps().note_own_drop(*publication);
+      // Only DROP SUBSCRIPTION drops its slot, which would otherwise fill the publisher's disk.
+      if (const auto* subscription = schema().find<Subscription>(id))
+        fail(sqlstate::object_in_use, R"(subscription "{}" must be dropped first)", subscription->name);
       const auto* table = schema().find<Table>(id);
       if (table == nullptr) continue;
       require_no_open_query(session_, *table);

@@ -5,6 +5,7 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/subscription.h"
 #include "sql/ddl/dependents.h"
 #include "sql/ddl/functions.h"
 #include "sql/ddl/lookup.h"
@@ -83,6 +84,9 @@ std::vector<std::shared_ptr<const Table>> lock_truncated(const ast::TruncateStmt
   }
   for (size_t next = 0; next < tables.size(); ++next) {
     const std::shared_ptr<const Schema> schema = session.catalog.schema();
+    // SB2 in catalog/subscription.h: the rows come back.
+    if (session.search_path().is_replica() && subscription_copying(*schema, *tables[next]) != nullptr)
+      continue;
     for (const auto& [child, key] : schema->foreign_keys_to(tables[next]->id)) {
       if (!ids.insert(child->id).second) continue;
       if (!statement.cascade) {

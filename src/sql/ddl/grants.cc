@@ -6,7 +6,9 @@
 #include <map>
 #include <set>
 
+#include "sql/ddl/functions.h"
 #include "sql/ddl/lookup.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/planner/system_relations.h"
 #include "sql/users/accounts.h"
 
@@ -175,11 +177,23 @@ bool is_target_of(GrantTarget target, const Object& object) {
   return sql::securable_of(object) == securable_of(target);
 }
 
+// Everybody may call a built-in function, so granting that changes nothing.
+bool grants_builtin_function(const ast::GrantStmt& statement, const ast::ObjectName& name,
+                             const SessionState& session) {
+  const auto has_its_arity = [&](const Routine& routine) {
+    return name.signature == nullptr || name.signature->parameters.size() == routine.parameters.size();
+  };
+  return statement.is_grant && !statement.grant_option && statement.target == GrantTarget::function &&
+         is_builtin_function(name) && std::ranges::any_of(routines_named(name.name), has_its_arity) &&
+         find_named_function(session, name) == nullptr;
+}
+
 std::vector<std::shared_ptr<const Object>> find_targets(const ast::GrantStmt& statement,
                                                         SessionState& session) {
   using enum ast::ObjectType;
   std::vector<std::shared_ptr<const Object>> targets;
   for (const ast::ObjectName& name : statement.objects) {
+    if (grants_builtin_function(statement, name, session)) continue;
     const ast::ObjectType wanted =
         std::array{table, sequence, schema, database, type, domain, function, procedure, routine}.at(
             static_cast<size_t>(statement.target));

@@ -12,6 +12,7 @@
 #include "sql/ddl/temporary_tables.h"
 #include "sql/executor/function_runner.h"
 #include "sql/executor/system_catalog.h"
+#include "sql/expression/binding/routine.h"
 #include "sql/expression/tree.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/table_rules.h"
@@ -137,10 +138,29 @@ std::shared_ptr<const Object> lock_checked(SessionState& session, ObjectType typ
   return session.catalog.lock(find, mode, sequences);
 }
 
+// For each call that means a cast, as mood('sad') does. The stored text has the cast.
+void lock_called_types(SessionState& session, const ast::Expr& written, const Table& table, Respellings& ids,
+                       AddedCasts& casts) {
+  walk(written, [&](const ast::Expr& node) {
+    const auto* call = node.as<ast::FunctionCall>();
+    if (call == nullptr || call->arguments.size() != 1 || ids.contains(call->name.position - 1) ||
+        is_builtin_function(call->name)) {
+      return true;
+    }
+    if (!is_builtin_type_name(call->name.name) &&
+        find_named(session, ObjectType::type, call->name) == nullptr)
+      return true;
+    const ast::TypeCast cast = as_cast(*call);
+    ids.merge(lock_all_referenced(session, ast::Expr{{&cast}}, table));
+    casts[call->name.position - 1];
+    return true;
+  });
+}
+
 std::string text_with_ids(const ast::Expr& written, const Expression& bound, const Table& table,
                           Execution& execution) {
   Respellings respellings = lock_all_referenced(execution.session(), written, table);
-  const AddedCasts casts = lock_implied_names(execution.session(), bound, table, respellings);
+  AddedCasts casts = lock_implied_names(execution.session(), bound, table, respellings);
   respell_time_literals(bound, execution.time(), respellings);
   sql::visit(bound, [&](const Expression& node) {
     const StoredCall* call = StoredCall::of(node);
@@ -152,6 +172,7 @@ std::string text_with_ids(const ast::Expr& written, const Expression& bound, con
     respellings[call->position() - 1] = text_of(function.id);
     return true;
   });
+  lock_called_types(execution.session(), written, table, respellings, casts);
   return deparse_expression(written, respellings, names_of_columns(table), casts);
 }
 
@@ -226,7 +247,8 @@ ObjectType type_of(const Object& holder, std::string_view name) {
       if (holder.as<StoredFunction>()->is_aggregate()) return ObjectType::aggregate;
       return holder.as<StoredFunction>()->is_procedure ? ObjectType::procedure : ObjectType::function;
     case ObjectKind::publication:
-      unsupported("this statement for a publication");
+    case ObjectKind::subscription:
+      unsupported(fmt::format("this statement for a {}", name_of(holder.kind())));
   }
   UNREACHABLE();
 }

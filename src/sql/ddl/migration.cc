@@ -34,12 +34,15 @@ void settle_row_ids(Execution& execution, Table& table) {
 void settle_index_formats(Table& table) {
   for (Index& index : table.indexes) {
     const auto may_be_null = [&](const IndexColumn& part) {
-      return part.is_computed() || !table.columns[part.column].not_null;
+      return index.is_inverted || part.is_computed() || !table.columns[part.column].not_null;
     };
     for (const IndexColumn& part : index.columns) {
       if (may_be_null(part) && !part.is_nullable) index.tree = {};
     }
+    // A partitioned table's column gets another type without a rewrite.
+    if (index.is_inverted && !can_be_inverted(table, index)) index.tree = {};
     if (index.tree != TreeId{}) continue;
+    index.is_inverted = can_be_inverted(table, index);
     for (IndexColumn& part : index.columns) part.is_nullable = may_be_null(part);
   }
 }

@@ -20,6 +20,8 @@ void store_owner(const Object& object, const std::string& successor, SessionStat
 // Nobody may make another role the owner of what that role could not have created.
 void require_right_to_give(const Object& object, const std::string& successor, SessionState& session) {
   SessionRights& rights = session.rights;
+  if (object.kind() == ObjectKind::subscription && !rights.authority_of(successor).is_superuser)
+    fail(sqlstate::insufficient_privilege, "the owner of a subscription must be a superuser");
   if (rights.authority().is_superuser) return;
   own_role_named(session, successor);
   const Object* parent = session.catalog.schema()->holder_of(object.parent);

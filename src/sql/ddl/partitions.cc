@@ -6,6 +6,7 @@
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/subscription.h"
 #include "sql/ddl/lookup.h"
 #include "sql/ddl/partition_bounds.h"
 #include "sql/ddl/partition_rows.h"
@@ -66,6 +67,7 @@ void attach_table(const Table& table, const ast::PartitionClause& clause, Execut
   if (old->is_partition()) fail(sqlstate::wrong_object_type, R"("{}" is already a partition)", old->name);
   if (old->id == table.id) fail(sqlstate::duplicate_table, "circular inheritance not allowed");
   reject(old->is_partitioned(), "a partition that is itself partitioned");
+  for (const Table* each : {&table, old.get()}) require_no_copy_into(execution.schema(), *each);  // SB2.
   require_no_open_query(session, *old);
   require_no_other_columns(table, *old);
   require_free_bound(bound, old->name, table, execution.schema());

@@ -121,12 +121,17 @@ class RowConversion::RowMapper final : public Mapper {
       key = entries[target++].key;
     }
     for (; target < entries.size(); ++target) {
-      const Index& index = *conversion_.indexes_[target];
-      conversion_.formats_[target - (conversion_.rewrites() ? 1 : 0)].encode(row_.data(), key,
-                                                                             entries[target].key);
-      entries[target].exists = !entries[target].key.empty();
-      entries[target].value = entries[target].exists ? index_value(index, key) : Bytes();
+      encode_entries(conversion_.formats_[target - (conversion_.rewrites() ? 1 : 0)], key, entries[target]);
     }
+  }
+
+  void encode_entries(const IndexFormat& format, Bytes row_key, Entry& entry) {
+    entry.exists = false;
+    entry.more_keys.clear();
+    format.for_each_key(row_.data(), row_key, entry_key_, [&] {
+      (std::exchange(entry.exists, true) ? entry.more_keys.emplace_back() : entry.key) = entry_key_;
+    });
+    entry.value = entry.exists ? index_value(format.index(), row_key) : Bytes();
   }
 
   void encode_row(Bytes old_key, Entry& entry) {
@@ -154,6 +159,7 @@ class RowConversion::RowMapper final : public Mapper {
   std::string drawn_;
   std::string inputs_;
   std::string key_with_inputs_;
+  std::string entry_key_;
   Arena arena_;
   StatementCache cache_;
   EvaluationContext context_;

@@ -54,6 +54,11 @@ std::vector<std::string> TableDraft::columns_generated_from(std::string_view col
 
 void TableDraft::drop_expression(const ast::DropExpression& change) {
   Column& column = table_.columns[target_column(table_, change.column)];
+  if (column.is_generated && column.is_outdated) {  // Its values would pass for data.
+    fail(sqlstate::object_not_in_prerequisite_state,
+         R"(generated column "{}" of table "{}" has yet to pass the check after the upgrade)", column.name,
+         table_.name);
+  }
   if (std::exchange(column.is_generated, false)) return column.default_text.clear();
   if (change.if_exists) return;
   fail(sqlstate::object_not_in_prerequisite_state,

@@ -60,11 +60,19 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
   SessionState& session = execution_.session();
   if (statement.if_not_exists && !claim_name(session, table_.parent, statement.name, /*if_not_exists=*/true))
     return false;
-  follow_schema();
+  insert_index(std::move(index), std::move(names));
+  const Index& added = table_.indexes.back();
+  if (!added.is_built() && !can_be_inverted(table_, added)) {
+    const std::string reason = added.method == "gin" ? "GIN serves only jsonb and arrays"
+                                                     : "there is no access method " + added.method;
+    session.notice(NoticeLevel::notice, sqlstate::successful_completion,
+                   fmt::format(R"(index "{}" is recorded but not built, since {}: no query will use it)",
+                               added.name, reason));
+    return true;
+  }
   // Keys are computed with the built-in function. No query that means the overload would read them, but
   // they could fail, or decide what is a duplicate.
-  for_each_text_of(index, [&](const std::string& text) {
-    if (!index.is_built()) return;
+  for_each_text_of(added, [&](const std::string& text) {
     sql::visit(*bind_over_row(StoredExpression(text).node(), table_, planner_), [&](const Expression& node) {
       const StoredCall* call = StoredCall::of(node);
       if (call != nullptr && may_be_inlined(call->function()) &&
@@ -73,14 +81,6 @@ bool TableDraft::add_index(const ast::CreateIndexStmt& statement) {
       return true;
     });
   });
-  insert_index(std::move(index), std::move(names));
-  if (const Index& added = table_.indexes.back(); !added.is_built()) {
-    session.notice(
-        NoticeLevel::notice, sqlstate::successful_completion,
-        fmt::format(
-            R"(index "{}" is recorded but not built, since there is no access method {}: no query will use it)",
-            added.name, added.method));
-  }
   return true;
 }
 
@@ -153,9 +153,9 @@ void TableDraft::settle_key_types(Index& index) {
     if (part.is_computed())
       part.type = as_column_type(plan_index_expression(part.expression, table_, scratch_)->type);
     reject(type_of(table_, part).id == TypeId::record, "a key of a composite type");
-    if (type_of(table_, part).id == TypeId::json) {
-      fail(sqlstate::undefined_object,
-           R"(data type json has no default operator class for access method "{}")", index.method);
+    if (const TypeId type = type_of(table_, part).id; lacks_equality(type)) {
+      fail(sqlstate::undefined_object, R"(data type {} has no default operator class for access method "{}")",
+           internal_name(type), index.method);
     }
   }
 }

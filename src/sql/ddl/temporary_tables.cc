@@ -23,6 +23,12 @@ void act_on_commit(SessionState& session) {
     for (const TreeId tree : table->trees()) or_fail(session.transaction.truncate_tree(tree));
   }
   if (!dropped.empty()) drop_with_dependents(session, dropped, /*cascade=*/true, {});
+  // The namespace goes with its last member. Otherwise the session could never again share plans, become
+  // dormant or outlive its primary.
+  const Schema& schema = *session.catalog.schema();
+  if (schema.holder_of(temporary_namespace_id) != nullptr &&
+      schema.members_of(temporary_namespace_id).empty())
+    session.catalog.remove({&temporary_namespace_id, 1});
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <string>
 
 #include "sql/catalog/partitions.h"
@@ -157,6 +158,34 @@ void enable_triggers(const ast::AlterTriggerStmt& statement, Table& table, Sessi
       inherited_triggers(table, partitioned_table_of(*session.catalog.schema(), table), state_of, session);
 }
 
+// PostgreSQL has triggers for them on both tables. Here the child's definition holds the state of both sides.
+void enable_foreign_keys(const ast::AlterTriggerStmt& statement, ObjectId id, SessionState& session) {
+  const std::shared_ptr<const Schema> schema = session.catalog.schema();
+  std::set<ObjectId> sides{id};
+  for (const Table* partition : partitions_of(*schema, *schema->table(id))) {
+    if (!statement.table.is_only) sides.insert(partition->id);
+  }
+  std::set<ObjectId> children;
+  for (const ObjectId side : sides) {
+    if (!schema->table(side)->foreign_keys.empty()) children.insert(side);
+    for (const auto& [child, key] : schema->foreign_keys_to(side)) children.insert(child->id);
+  }
+  if (!children.empty() && !session.rights.authority().is_superuser)
+    fail(sqlstate::insufficient_privilege,
+         "must be superuser to enable or disable the triggers of foreign keys");
+  const bool is_off = statement.value == "D";
+  for (const ObjectId child_id : children) {
+    const std::shared_ptr<const Object> locked = session.catalog.lock(child_id, LockMode::alter);
+    if (!locked) continue;
+    Table child = *locked->as<Table>();
+    for (ForeignKey& key : child.foreign_keys) {
+      if (sides.contains(child_id)) key.is_off_for_child = is_off;
+      if (sides.contains(key.parent)) key.is_off_for_parent = is_off;
+    }
+    if (child.foreign_keys != locked->as<Table>()->foreign_keys) session.catalog.store(std::move(child));
+  }
+}
+
 bool inherits_trigger(const Schema& schema, const Table& table, std::string_view name) {
   return table.is_partition() &&
          std::ranges::any_of(partitioned_table_of(schema, table).triggers, [&](const Trigger& trigger) {
@@ -221,6 +250,7 @@ void alter_trigger(const ast::AlterTriggerStmt& statement, Execution& execution)
       enable_triggers(statement, table, session);
   }
   store_with_triggers(std::move(table), session);
+  if (statement.includes_foreign_keys) enable_foreign_keys(statement, holder->id, session);
 }
 
 }  // namespace spillway::sql

@@ -54,8 +54,7 @@ void Execution::borrow_scratch(const Plan& plan) {
   if (!needs_own_scratch_) borrowed_ = workspace().scratch_pool().borrow(plan.slots);
 }
 
-void Execution::start(const Plan& plan, std::span<const Value> parameters,
-                      const std::optional<LiteralTime>& literal_time) {
+void Execution::resume(const Plan& plan, std::span<const Value> parameters) {
   plan_ = &plan;
   parameters_ = parameters;
   if (!plan.writes_as.empty()) ++session_.writing_statements;
@@ -64,8 +63,12 @@ void Execution::start(const Plan& plan, std::span<const Value> parameters,
   scratch_ = borrowed_ ? borrowed_.get() : own_.get();
   if (scratch_->frame.size() < plan.slots) scratch_->frame.resize(plan.slots);
   time_ = session_.time();
-  time_.of_literals = literal_time;
+}
 
+void Execution::start(const Plan& plan, std::span<const Value> parameters,
+                      const std::optional<LiteralTime>& literal_time) {
+  resume(plan, parameters);
+  time_.of_literals = literal_time;
   session_.catalog.require_snapshot_of(plan.tables);
   if (!view_ || shared_view_ != nullptr) take_view(plan);
   session_.rights.require_all(plan.requirements, plan.approvals);

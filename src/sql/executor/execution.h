@@ -47,6 +47,8 @@ class Execution {
   // The plan and the parameters must last until finish().
   void start(const Plan& plan, std::span<const Value> parameters,
              const std::optional<LiteralTime>& literal_time);
+  // In place of start(), to finish the work of an earlier statement, which has passed all checks. It has no view.
+  void resume(const Plan& plan, std::span<const Value> parameters);
   // In place of start(), for a helper of a parallel scan. It has a copy of the owner's frame, and no view.
   void start_helping(const Execution& owner, ScanShare& share);
   // For a cursor or a portal that goes on after SET TIME ZONE.

@@ -29,7 +29,8 @@ class KeyBatch {
   // Both empty the batch, and tell whether a page was missing. The second waits for those pages.
   bool start_fetches() { return pass_on(&Transaction::prefetch); }
   bool fetch() { return pass_on(&Transaction::fetch); }
-  // In place of fetch(), if the statement will write most of these keys.
+  // In place of fetch(), if the statement will write most of these keys, or read each of many once. They
+  // may then come past the cache.
   bool fetch_to_change() { return pass_on(&Transaction::fetch_to_change); }
   // For a caller that has them fetched in another way. They last until the next call.
   std::span<const TreeKey> keys();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <utility>
 
 #include "base/page_reads.h"
@@ -7,8 +8,9 @@
 
 namespace spillway::sql {
 
-// How many keys are looked up in one wait. A wait takes longer than the work on a short list, so the lists
-// grow. But storage sends whole pages, and so many of those would push each other out of the cache.
+// How many keys a session looks up in one wait. A wait takes longer than the work on a short list, and all but
+// the first are under the locks of the rows before. But storage sends whole pages, and so many of those would
+// push each other out of the cache. So it goes by where the pages since the last list have come from.
 class LookupWindow {
  public:
   size_t next() {

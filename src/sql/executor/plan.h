@@ -26,6 +26,7 @@ namespace spillway::sql {
 
 struct StoredFunction;
 class FunctionRunner;
+class KeyedChange;
 class OperationList;
 class PartitionMap;
 class SystemCatalog;
@@ -45,6 +46,7 @@ struct CallHint {
 
 struct Plan : std::enable_shared_from_this<Plan> {
   void add_hints_to(KeyBatch& keys, std::span<const Value> parameters) const;
+  bool may_lock_rows() const { return !written_tables.empty() || calls_functions; }
   bool has_hints() const { return !hints.empty() || call_hint.function != nullptr; }
   // False unless those are all the keys that the function would fetch on entry.
   bool add_keys_of_call_to(KeyBatch& keys, std::span<const Value> parameters,
@@ -55,7 +57,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
 
   // As a client would declare them, so with type_to_look_up() for a domain.
   std::vector<Type> declared_parameter_types() const;
-  StatementDefinition define() const { return {text, declared_parameter_types(), command->columns()}; }
+  StatementDefinition define() const {
+    return {text, declared_parameter_types(), command->columns(), std::nullopt, enum_literals};
+  }
   std::vector<ObjectId> relations() const;  // Its tables and views.
   // Whether PostgreSQL would keep what the statement's literals were read as: the search path is the same,
   // and no table or view of the plan has been altered, unless by the renaming of an enum's values.
@@ -88,6 +92,7 @@ struct Plan : std::enable_shared_from_this<Plan> {
   Fingerprint fingerprint;
   std::unique_ptr<Command> command;
   std::shared_ptr<const OperationList> operations;  // If it has them, they are tried before the command.
+  std::shared_ptr<const KeyedChange> keyed_change;  // If it is one.
   std::unique_ptr<PlanVariants> variants;           // If it has any, one of them runs in its place.
   std::vector<Assumption> assumptions;              // Of a variant.
   std::vector<Type> parameter_types;                // Of their values.

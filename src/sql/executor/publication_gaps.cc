@@ -12,7 +12,7 @@ namespace spillway::sql {
 
 // A statement that has called a function goes on by its old plan, so it counts even before its first row.
 bool PublicationGaps::is_written(TreeId tree, TreeId lock_tree) const {
-  return txn::Outbox::has_written(session_.transaction, tree) ||
+  return txn::Outbox::has_written(session_.transaction, tree) || session_.block.has_additions_to(tree) ||
          std::ranges::count(session_.block.tables_written_by_callers(), lock_tree) > 0;
 }
 

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <mutex>
 #include <ranges>
+#include <span>
 
+#include "base/check.h"
 #include "base/memory_account.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/workspace.h"
@@ -26,13 +28,50 @@ std::array<char, 5> listed_form(uint64_t row) {
   return load<std::array<char, 5>>(bytes_of(highest).data());
 }
 
-bool is_remover(RowLockMode mode) { return mode == RowLockMode::update; }
+uint64_t hash_of_row(const Table& table, Bytes key) {
+  return XXH3_64bits_withSeed(key.data(), key.size(), static_cast<uint64_t>(table.id));
+}
+
+// Holders of the engine's lock need not be looked for (RS2). Adders come last, so that nobody claims a row for
+// whose key it must wait: a child's transaction would then be kept from adding to its parent.
+std::span<const RowLockMode> modes_in_the_way_of(RowLockMode mode) {
+  using enum RowLockMode;
+  static constexpr std::array of_key_share{update};
+  static constexpr std::array of_share{update, add};
+  static constexpr std::array of_add{update, share, claim};
+  static constexpr std::array of_no_key_update{share, add};  // RS1.
+  static constexpr std::array of_update{key_share, share, add};
+  switch (mode) {
+    case key_share:
+      return of_key_share;
+    case share:
+      return of_share;
+    case add:
+      return of_add;
+    case claim:
+      return {};
+    case no_key_update:
+      return of_no_key_update;
+    case update:
+      return of_update;
+  }
+  UNREACHABLE();
+}
 
 }  // namespace
 
 RowShareTable::Cover RowShareTable::Hold::covers(uint64_t other) const {
   if (is_for_many ? rows->contains(listed_form(other)) : row == other) return Cover::yes;
   return has_overflowed ? Cover::perhaps : Cover::no;
+}
+
+// The rows of a shard have one sum, which errs on the safe side.
+RowShareTable::Room RowShareTable::try_reserve(const Table& table, Bytes key, double share) {
+  constexpr uint64_t whole = uint64_t{1} << 32;
+  if (!(share <= 1)) return nullptr;
+  const uint64_t parts = static_cast<uint64_t>(share * whole) + 1;
+  Room room(&shard_of(hash_of_row(table, key)).reserved_room, {parts});
+  return (*room += parts) <= whole ? std::move(room) : nullptr;
 }
 
 RowShares::RowShares(Workspace& workspace, Transaction& transaction)
@@ -42,10 +81,7 @@ RowShares::~RowShares() { keep_first(0); }
 
 RowShares::Conflict RowShares::try_acquire(const Table& table, Bytes key, RowLockMode mode) {
   transaction_.observe_others();
-  Hold wanted{.row = XXH3_64bits_withSeed(key.data(), key.size(), static_cast<uint64_t>(table.id)),
-              .table = table.id,
-              .mode = mode,
-              .owner = this};
+  Hold wanted{.row = hash_of_row(table, key), .table = table.id, .mode = mode, .owner = this};
   const bool leaves_hold = mode != RowLockMode::no_key_update;  // RS2.
   bool has_room = false;
   if (leaves_hold) {
@@ -68,11 +104,30 @@ RowShares::Conflict RowShares::try_acquire(const Table& table, Bytes key, RowLoc
   const auto refusal = MemoryRefusal::forbidden();
   RowShareTable::Shard& shard = table_.shard_of(wanted.row);
   const std::lock_guard latched(shard.latch);
-  const bool writes = mode >= RowLockMode::no_key_update;
-  if (Conflict conflict = find_conflict(writes ? shard.sharers : shard.removers, wanted)) return conflict;
-  if (!leaves_hold) return {};
-  add(is_remover(mode) ? shard.removers : shard.sharers, std::move(wanted), has_room);
-  return {};
+  Conflict possible;
+  for (const RowLockMode other : modes_in_the_way_of(mode)) {
+    Conflict conflict = find_conflict(shard.holds_in(other), wanted);
+    if (conflict && conflict.is_certain) return conflict;
+    if (conflict) possible = std::move(conflict);
+  }
+  if (!possible && leaves_hold) add(shard.holds_in(mode), std::move(wanted), has_room);
+  return possible;
+}
+
+bool RowShares::has_other_adder(const Table& table, Bytes key) const {
+  const Hold wanted{.row = hash_of_row(table, key), .table = table.id, .mode = RowLockMode::update};
+  RowShareTable::Shard& shard = table_.shard_of(wanted.row);
+  const std::lock_guard latched(shard.latch);
+  return find_conflict(shard.holds_in(RowLockMode::add), wanted).is_adder;
+}
+
+void RowShares::give_way(const Table& table, Bytes key) {
+  const uint64_t row = hash_of_row(table, key);
+  const auto own = std::ranges::find_if(
+      holds_, [&](const Hold& hold) { return hold.mode == RowLockMode::add && hold.row == row; });
+  CHECK(own != holds_.end());
+  const std::lock_guard latched(table_.shard_of(row).latch);
+  own->has_given_way = true;
 }
 
 bool RowShares::make_room_for_row() {
@@ -110,10 +165,11 @@ RowShares::Conflict RowShares::find_conflict(const io::IntrusiveList<Hold>& hold
     if (hold->table != wanted.table || hold->owner == this) continue;
     const RowShareTable::Cover cover = hold->covers(wanted.row);
     if (cover == RowShareTable::Cover::no) continue;
-    if (hold->mode == RowLockMode::key_share && wanted.mode == RowLockMode::no_key_update) continue;  // RS1.
+    if (hold->has_given_way && wanted.mode != RowLockMode::update) continue;
     Holder holder = hold->owner->presence();
     if (std::ranges::count(ended_, holder) > 0) continue;
-    if (cover == RowShareTable::Cover::yes) return {std::move(holder)};
+    if (cover == RowShareTable::Cover::yes)
+      return {.holder = std::move(holder), .is_adder = hold->mode == RowLockMode::add};
     possible = {std::move(holder), /*is_certain=*/false};
   }
   return possible;
@@ -166,7 +222,7 @@ void RowShares::keep_first(size_t count) {
     if (count > 0) held_.erase(identity_of(hold));
     RowShareTable::Shard& shard = table_.shard_of(hold.row);
     const std::lock_guard latched(shard.latch);
-    (is_remover(hold.mode) ? shard.removers : shard.sharers).erase(hold);
+    shard.holds_in(hold.mode).erase(hold);
   }
   if (count == 0 && !held_.empty()) held_.clear();
   if (count <= max_single_holds) memory_.reset();

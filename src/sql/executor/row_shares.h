@@ -10,10 +10,13 @@
 //   RS4. Beyond max_single_holds, one hold stands for all further rows of its table in one shard, and lists
 //        them in a few bytes each. Only at millions of rows, or without memory, does the list end. The
 //        hold is then perhaps in the way of any other row there.
+//   RS5. Adders share a row with each other and with holders of its key (additions.h). Whoever must wait for one
+//        leaves a claim, which keeps new ones out. A busy row would otherwise never be without any.
 #pragma once
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -27,8 +30,8 @@
 
 namespace spillway::sql {
 
-// As FOR KEY SHARE, FOR SHARE, FOR NO KEY UPDATE and FOR UPDATE.
-enum class RowLockMode : uint8_t { key_share, share, no_key_update, update };
+// As FOR KEY SHARE, FOR SHARE, FOR NO KEY UPDATE and FOR UPDATE, and the two of RS5.
+enum class RowLockMode : uint8_t { key_share, share, add, claim, no_key_update, update };
 
 class MemoryGrant;
 class RowShares;
@@ -36,6 +39,17 @@ class Workspace;
 
 // The holds of all transactions. Any thread may use it.
 class RowShareTable {
+ public:
+  struct FreeRoom {
+    void operator()(std::atomic<uint64_t>* reserved) const { *reserved -= parts; }
+
+    uint64_t parts;
+  };
+  using Room = std::unique_ptr<std::atomic<uint64_t>, FreeRoom>;
+
+  // Null if the shares that are reserved for the row might then come to more than one.
+  Room try_reserve(const Table& table, Bytes key, double share);
+
  private:
   friend class RowShares;
 
@@ -51,16 +65,19 @@ class RowShareTable {
     RowLockMode mode = RowLockMode::key_share;
     bool is_for_many = false;     // RS4.
     bool has_overflowed = false;  // It has rows that are not listed.
+    bool has_given_way = false;   // An adder's that keeps only the key.
     uint32_t place = 0;           // Among its owner's.
     const RowShares* owner = nullptr;
     std::unique_ptr<HashSet<ListedRow>> rows = {};  // Of one for many.
   };
 
-  // A child looks only at those who may remove a key, however many others share its parent.
+  // A request looks only at the modes that are in its way, however many others share the row.
   struct alignas(64) Shard {
+    io::IntrusiveList<Hold>& holds_in(RowLockMode mode) { return holds[static_cast<size_t>(mode)]; }
+
     Latch latch;
-    io::IntrusiveList<Hold> sharers;
-    io::IntrusiveList<Hold> removers;
+    std::atomic<uint64_t> reserved_room = 0;
+    std::array<io::IntrusiveList<Hold>, static_cast<size_t>(RowLockMode::update) + 1> holds;
   };
 
   Shard& shard_of(uint64_t row) { return shards_[row % shards_.size()]; }
@@ -78,6 +95,7 @@ class RowShares {
 
     Holder holder;
     bool is_certain = true;  // RS4.
+    bool is_adder = false;
   };
 
   static constexpr size_t max_single_holds = 32'768;
@@ -93,6 +111,11 @@ class RowShares {
   void acquire(const Table& table, Bytes key, RowLockMode mode) {
     while (Conflict conflict = try_acquire(table, key, mode)) await(std::move(conflict.holder));
   }
+
+  // Also one that has given way.
+  bool has_other_adder(const Table& table, Bytes key) const;
+  // From then on its hold in mode `add` is only in the way of whoever may remove the row's key.
+  void give_way(const Table& table, Bytes key);
 
   using Mark = size_t;
   Mark mark() const { return std::min(holds_.size(), max_single_holds) + listings_.size(); }

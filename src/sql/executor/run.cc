@@ -34,6 +34,14 @@ class KeptRows final : public Rows {
   std::span<Value> current_;
 };
 
+std::optional<Completion> offer_to_additions(Execution& execution) {
+  SessionState& session = execution.session();
+  if (!execution.plan().keyed_change ||
+      !(session.block.has_additions() || session.settings.shares_additions()))
+    return std::nullopt;
+  return session.block.additions(session).try_to_take(execution);
+}
+
 }  // namespace
 
 void Run::reset() {
@@ -100,9 +108,9 @@ Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters,
 }
 
 void Run::run_to_end(const Plan& plan, RowSink& sink) {
-  const std::optional<Completion> listed =
-      plan.operations ? plan.operations->run(execution_, sink) : std::nullopt;
-  completion_ = listed ? *listed : plan.command->run(execution_, sink);
+  std::optional<Completion> done = offer_to_additions(execution_);
+  if (!done && plan.operations) done = plan.operations->run(execution_, sink);
+  completion_ = done ? *done : plan.command->run(execution_, sink);
   execution_.session().block.finish_statement(execution_);
 }
 
@@ -134,7 +142,8 @@ void Run::open(const Plan& plan, const Command& command) {
   } else {
     kept_row_.resize(command.columns()->size());
     auto kept = std::make_unique<KeptRows>(execution_, kept_row_);
-    completion_ = command.run(execution_, kept->sink());
+    const std::optional<Completion> added = offer_to_additions(execution_);
+    completion_ = added ? *added : command.run(execution_, kept->sink());
     execution_.session().block.finish_statement(execution_);
     rows_ = std::move(kept);
     row_ = kept_row_;

@@ -10,6 +10,8 @@
 #include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/publication.h"
+#include "sql/catalog/unbound_names.h"
+#include "sql/catalog/user_type.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/system_catalog.h"
@@ -17,6 +19,8 @@
 #include "sql/parser/identifiers.h"
 #include "sql/parser/lexer.h"
 #include "sql/types/memory_charge.h"
+#include "txn/api/admission.h"
+#include "txn/api/outage.h"
 
 namespace spillway::sql {
 namespace {
@@ -59,6 +63,7 @@ bool leaves_bound_writes_right(const Object& object, bool is_new) {
     case ObjectKind::function:
       return is_new;
     case ObjectKind::publication:
+    case ObjectKind::subscription:
       return false;
   }
   UNREACHABLE();
@@ -118,7 +123,8 @@ void SessionState::resolve_search_path() const {
     const Namespace* space = namespace_named(name);
     return space != nullptr && !rights.holds(*space, Privileges::usage);
   });
-  search_path_ = SearchPath(*catalog.schema(), search_path_.database(), names);
+  search_path_ = SearchPath(*catalog.schema(), search_path_.database(), names,
+                            settings.show("session_replication_role") == "replica");
   search_path_versions_ = search_path_inputs();
 }
 
@@ -207,6 +213,9 @@ void SessionState::begin_statement(std::string_view text, Message message) {
     fail(sqlstate::insufficient_resources,
          "the server is overloaded: the transaction got no turn within queue_timeout");
   }
+  if (is_behind_refusal && !block.has_failed() && can_be_refused_a_turn(text)) [[unlikely]] {
+    or_fail(txn::check_patience(transaction));
+  }
   if (const io::Duration waited = std::exchange(time_in_line_, {});
       waited > io::Duration() && !controls_transaction_or_session(text)) [[unlikely]] {
     if (const auto timeout = settings.limits().timeout; timeout.count() > 0 && waited >= timeout)
@@ -272,11 +281,17 @@ void SessionState::note_query_in(const Plan& plan) {
   if (plan.is_query || !plan.writes_as.empty()) block.note_query();
 }
 
-const Plan& SessionState::plan_and_lock(absl::FunctionRef<const Plan&()> current_plan) {
+const Plan& SessionState::plan_and_lock(absl::FunctionRef<const Plan&()> current_plan, Purpose purpose) {
   catalog.refresh();
   const Plan* plan = &current_plan();
+  if (purpose == Purpose::run && plan->may_lock_rows() &&
+      txn::await_admission(transaction, raw(plan->fingerprint.id))) [[unlikely]] {
+    activity.note_pause();
+    or_fail(transaction.check_interrupt());
+  }
   // Each further round needs another committed change to this statement's own tables, which it keeps locked.
   while (true) {
+    if (purpose == Purpose::run) block.settle_additions_before(*plan);
     const Status locked = lock_tables(*plan);
     if (!locked.is(Code::not_found)) or_fail(locked);
     catalog.refresh();
@@ -292,12 +307,15 @@ const Plan& SessionState::plan_and_lock(absl::FunctionRef<const Plan&()> current
     // This one was made under its locks. Were it to give way to DDL on other tables too, a statement that
     // takes long to plan might never begin.
     if (locked.ok() && plan->tables == tables && plan->written_tables == written_tables &&
-        plan->views == views)
+        plan->views == views) {
+      if (purpose == Purpose::run) block.settle_additions_before(*plan);
       return *plan;
+    }
   }
 }
 
 bool SessionState::lock_if_it_still_fits(const Plan& plan) {
+  block.settle_additions_before(plan);
   // It may have been bound while the transaction was read-only, and then lacks the locks of a writer.
   const Status locked = lock_tables(plan);
   if (locked.is(Code::not_found)) return false;
@@ -356,7 +374,11 @@ uint32_t SessionState::find_object(TypeId kind, std::string_view name) {
 }
 
 uint32_t SessionState::find_stored_object(TypeId kind, std::string_view name) {
-  return system_catalog.find_object(*this, kind, name, NeedsUsage::no);
+  const uint32_t oid = system_catalog.find_object(*this, kind, name, NeedsUsage::no);
+  if (kind == TypeId::regrole || find_holder(ObjectId{oid}) != nullptr ||
+      (kind == TypeId::regtype && user_type_with_oid(*catalog.schema(), oid)))
+    refuse_unbound_name(catalog.catalog().database(), *catalog.schema(), name);
+  return oid;
 }
 
 std::string SessionState::object_name(TypeId kind, uint32_t oid) {

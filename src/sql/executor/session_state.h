@@ -12,6 +12,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/executor/cursors.h"
 #include "sql/executor/function_runner.h"
+#include "sql/executor/lookup_window.h"
 #include "sql/executor/transaction_block.h"
 #include "sql/executor/workspace.h"
 #include "sql/expression/context.h"
@@ -41,9 +42,11 @@ class SessionState final : public FunctionHost {
   // What has arrived got no turn within queue_timeout. It stays `untold` until a statement has failed for that.
   enum class QueueRefusal : uint8_t { none, untold, told };
   QueueRefusal queue_refusal = QueueRefusal::none;
+  bool is_behind_refusal = false;  // As in txn/api/outage.h.
   // Of the running statement. An Execute has only one.
   enum class Place : uint8_t { alone, amid_query, last_of_query };
   Place place_in_message = Place::alone;
+  uint32_t index_in_query = 0;
   void fail_if_cancelled() const;
   // Starts the timer, notes the time, and begins a transaction unless one is open. It fails if the client's
   // request has been cancelled, also between two of its statements or messages. The statements of one message
@@ -94,7 +97,9 @@ class SessionState final : public FunctionHost {
   // `current_plan` gives a plan for the schema that the session has at that moment. It is asked again if that
   // changes, perhaps during the wait. DDL publishes before it unlocks, so the plan that is returned stays
   // right for as long as its tables are locked.
-  const Plan& plan_and_lock(absl::FunctionRef<const Plan&()> current_plan);
+  // A batch that is about to run first waits for its admission (txn/engine/contention_limiter.h).
+  enum class Purpose : uint8_t { run, prepare };
+  const Plan& plan_and_lock(absl::FunctionRef<const Plan&()> current_plan, Purpose purpose = Purpose::run);
   // Locks the tables of a plan that is not current, and tells whether nothing but their names has changed.
   bool lock_if_it_still_fits(const Plan& plan);
 
@@ -157,6 +162,7 @@ class SessionState final : public FunctionHost {
   std::optional<ObjectId> last_sequence;
   // The plans for what the profile has of PREPARE. One that is missing or outdated is made when it is needed.
   std::map<std::string, std::shared_ptr<PreparedQuery>, std::less<>> prepared_queries;
+  LookupWindow lookup_window;
   bool is_memory_waived = false;  // sql/session/memory_waiver.h.
 
  private:

@@ -9,6 +9,7 @@
 #include "io/tasks/preemption.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/workspace.h"
 #include "txn/outcomes/recording.h"
 
 namespace spillway::sql {
@@ -70,7 +71,7 @@ void TransactionBlock::commit_with(const CommitAnswer* answer) {
   cursors_.close_unheld();
   const Status committed = notifier() != nullptr && notifier()->requests() > 0
                                ? commit_and_notify(*notifier())
-                               : commit_writes({});
+                               : commit_writes(id() == 0 ? OnPlaced() : with_id({}));
   parts().end(committed.ok()                        ? TransactionEnd::committed
               : committed.is(Code::outcome_unknown) ? TransactionEnd::in_doubt
                                                     : TransactionEnd::rolled_back);
@@ -83,15 +84,34 @@ void TransactionBlock::prepare_commit() try {
   const auto refusal = MemoryRefusal::allowed();
   if (sharing_) sharing_->checks.settle_deferred(sharing_->triggers, /*commits=*/true);
   if (sharing_ && sharing_->last_step) {
+    if (additions_) additions_->settle_all();  // It may read any row.
     cursors_.close_unheld();
     portals_.end_all();
     sharing_->last_step();
   }
   rethrow_torn_call();
+  if (additions_) additions_->apply_for_commit();
+  if (id() != 0) {
+    sharing_->id->store(transaction_, (captured_ && captured_->mark().bytes > 0) ||
+                                          (notifier() != nullptr && notifier()->requests() > 0));
+  }
   if (captured_) captured_->store();
 } catch (...) {
   rollback();
   throw;
+}
+
+int64_t TransactionBlock::assign_id() {
+  if (!sharing().id) sharing_->id.emplace(workspace_.transaction_ids());
+  return sharing_->id->assign();
+}
+
+TransactionBlock::OnPlaced TransactionBlock::with_id(OnPlaced on_placed) {
+  if (id() == 0) return on_placed;
+  return [this, on_placed = std::move(on_placed)](LogPosition position) {
+    sharing_->id->note_placed(position);
+    if (on_placed) on_placed(position);
+  };
 }
 
 Status TransactionBlock::commit_and_notify(Notifier& notifier) {
@@ -104,14 +124,16 @@ Status TransactionBlock::commit_and_notify(Notifier& notifier) {
     is_published = true;
   };
   if (notifier.has_notifications()) txn::require_outcome(transaction_);
-  RETURN_IF_ERROR(commit_writes(publish));
+  RETURN_IF_ERROR(commit_writes(with_id(publish)));
   if (!is_published) publish(seen);
   return {};
 }
 
 Status TransactionBlock::commit_sealed(const OnPlaced& on_placed) {
+  const SchemaLease::Change change(catalog_.catalog().lease());
+  const Status waited = change.await_end_of_lease();
   const Result<std::function<void(LogPosition)>> publish =
-      catalog_.catalog().seal().sign(transaction_, sealed_changes_);
+      waited.ok() ? catalog_.catalog().seal().sign(transaction_, sealed_changes_) : waited;
   Status checked = publish.ok()
                        ? Rights(catalog_.catalog().seal(), sealed_changes_, &transaction_).check_changes()
                        : publish.status();

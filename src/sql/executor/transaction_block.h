@@ -21,6 +21,7 @@
 #include "base/preload.h"
 #include "sql/activity/audit_log.h"
 #include "sql/catalog/catalog_view.h"
+#include "sql/executor/additions.h"
 #include "sql/executor/captured_changes.h"
 #include "sql/executor/cursors.h"
 #include "sql/executor/foreign_key_checks.h"
@@ -32,6 +33,7 @@
 #include "sql/state/exported_snapshots.h"
 #include "sql/state/notifications.h"
 #include "sql/state/transaction_effects.h"
+#include "sql/state/transaction_ids.h"
 #include "sql/state/transaction_parts.h"
 
 namespace spillway::sql {
@@ -110,6 +112,9 @@ class TransactionBlock {
   // The second is empty, and the first null, until the session has used a channel.
   Notifier* notifier() const { return sharing_ && sharing_->notifier ? &*sharing_->notifier : nullptr; }
   std::optional<Notifier>& place_of_notifier() { return sharing().notifier; }
+  // Zero until it has asked for one.
+  int64_t id() const { return sharing_ && sharing_->id ? sharing_->id->get() : 0; }
+  int64_t assign_id();
   AuditedChanges& audited_changes() { return sharing().audited; }
   void preload() const {
     if (captured_) preload_object(*captured_);
@@ -120,6 +125,15 @@ class TransactionBlock {
   CapturedChanges& captured_changes(SessionState& session) {
     if (!captured_) captured_ = std::make_unique<CapturedChanges>(session);
     return *captured_;
+  }
+  bool has_additions() const { return additions_ && additions_->has_any(); }
+  bool has_additions_to(TreeId tree) const { return additions_ && additions_->has_any_to(tree); }
+  Additions& additions(SessionState& session) {
+    if (!additions_) additions_ = std::make_unique<Additions>(session);
+    return *additions_;
+  }
+  void settle_additions_before(const Plan& plan) {
+    if (additions_) additions_->settle_before(plan);
   }
   // After a statement has run, and before it answers.
   void finish_statement(Execution& execution) {
@@ -218,7 +232,7 @@ class TransactionBlock {
  private:
   enum class State : uint8_t { none, implicit, implicit_block, explicit_block, failed };
 
-  // A session that uses no foreign key, trigger, FOR SHARE, channel or DDL goes without.
+  // A session that uses no foreign key, trigger, FOR SHARE, channel, id or DDL goes without.
   struct Sharing {
     explicit Sharing(TransactionBlock& block)
         : shares(block.workspace_, block.transaction_),
@@ -226,10 +240,14 @@ class TransactionBlock {
                  block.rights_),
           triggers(checks.modes(), {block.workspace_, block.settings_}) {}
 
-    using Parts = PartList<ForeignKeyChecks, TriggerQueue, RowShares, AuditedChanges, Notifier>;
+    using Parts =
+        PartList<ForeignKeyChecks, TriggerQueue, RowShares, AuditedChanges, Notifier, OwnTransactionId>;
     using Mark = Parts::Mark;
 
-    Parts parts() { return Parts(&checks, &triggers, &shares, &audited, notifier ? &*notifier : nullptr); }
+    Parts parts() {
+      return Parts(&checks, &triggers, &shares, &audited, notifier ? &*notifier : nullptr,
+                   id ? &*id : nullptr);
+    }
     Mark mark() { return parts().mark(); }
     void roll_back_to(const Mark& mark) { parts().roll_back_to(mark); }
     void end(TransactionEnd how) { parts().end(how); }
@@ -240,11 +258,12 @@ class TransactionBlock {
     std::function<void()> last_step;
     AuditedChanges audited;
     std::optional<Notifier> notifier;
+    std::optional<OwnTransactionId> id;
   };
 
   // The feed's consumers wait for the end of the captured changes, so those come early.
-  using Parts = PartList<Cursors, CapturedChanges, SettingChanges, RevokedUsers, SealedChanges, Sharing,
-                         AdvisoryHolds, SnapshotExports>;
+  using Parts = PartList<Cursors, CapturedChanges, SettingChanges, RevokedUsers, SealedChanges, Additions,
+                         Sharing, AdvisoryHolds, SnapshotExports>;
 
   struct Mark {
     std::string name;
@@ -257,7 +276,7 @@ class TransactionBlock {
 
   Parts parts() {
     return Parts(&cursors_, captured_.get(), &setting_changes_, &revoked_users_, &sealed_changes_,
-                 sharing_.get(), &advisory_locks_, &exports_);
+                 additions_.get(), sharing_.get(), &advisory_locks_, &exports_);
   }
   Sharing& sharing() {
     if (!sharing_) sharing_ = std::make_unique<Sharing>(*this);
@@ -272,6 +291,7 @@ class TransactionBlock {
     return sealed_changes_.size() == 0 ? catalog_.commit(on_placed) : commit_sealed(on_placed);
   }
   Status commit_sealed(const OnPlaced& on_placed);
+  OnPlaced with_id(OnPlaced on_placed);
   Status commit_and_notify(Notifier& notifier);
   void require_explicit(std::string_view statement) const;
   size_t find_mark(std::string_view name) const;
@@ -287,6 +307,7 @@ class TransactionBlock {
   SessionRights& rights_;
   std::unique_ptr<Sharing> sharing_;
   std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a table.
+  std::unique_ptr<Additions> additions_;       // Null until the session has asked to share some.
   std::unique_ptr<SqlError> torn_call_;        // No savepoint is younger, so any rollback undoes the call.
   SnapshotExports exports_;
   const Use* innermost_use_ = nullptr;

@@ -129,8 +129,10 @@ void TriggerQueue::fire_next(Execution& execution) {
 
 // A trigger may queue further ones, or fire them with a SET CONSTRAINTS of its own.
 void TriggerQueue::fire_deferred(size_t index, bool commits) {
-  if (commits || !is_deferred(deferred_.at(index)))
-    deferred_.run(index, [&](const Event& event) { fire_event(event, *session_, nullptr); });
+  if (!commits && is_deferred(deferred_.at(index))) return;
+  // A STABLE function reads any table through the view that it is called with.
+  if (session_->block.has_additions()) session_->block.additions(*session_).settle_all();
+  deferred_.run(index, [&](const Event& event) { fire_event(event, *session_, nullptr); });
 }
 
 bool TriggerQueue::is_deferred(const Event& event) const {

@@ -20,8 +20,10 @@
 #include "sql/executor/table_statistics.h"
 #include "sql/executor/temporary_space.h"
 #include "sql/feed/replication_slots.h"
+#include "sql/feed/subscription_progress.h"
 #include "sql/state/exported_snapshots.h"
 #include "sql/state/notifications.h"
+#include "sql/state/transaction_ids.h"
 
 namespace spillway::sql {
 
@@ -42,6 +44,8 @@ class Workspace {
   std::atomic<size_t>& scan_helper_count() { return scan_helper_count_; }  // Of all statements.
   ExportedSnapshots& exported_snapshots() { return exported_snapshots_; }
   ReplicationSlots& replication_slots() { return replication_slots_; }
+  SubscriptionBoard& subscriptions() { return subscriptions_; }
+  TransactionIds& transaction_ids() { return transaction_ids_; }
   NotificationQueue& notifications() { return notifications_; }
   RowShareTable& row_shares() { return row_shares_; }
   StatisticsCache& statistics() { return statistics_; }
@@ -61,6 +65,8 @@ class Workspace {
   NotificationQueue notifications_;
   ExportedSnapshots exported_snapshots_;
   ReplicationSlots replication_slots_;
+  SubscriptionBoard subscriptions_;
+  TransactionIds transaction_ids_;
   StatisticsCache statistics_;
   const std::shared_ptr<VariantBudget> variant_budget_ = std::make_shared<VariantBudget>();
   MemoryBudget memory_;

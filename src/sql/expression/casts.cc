@@ -83,6 +83,25 @@ Value inet_to_cidr(Call call, Value address) {
 }
 std::string network_to_text(Value address) { return NetworkAddress::of(address).with_mask(); }
 
+// The last bits of the number, with as many copies of its sign before them as the type has room for.
+std::string integer_to_bits(Call call, int64_t number) {
+  const int32_t length = std::max(call.node.type.modifier, 1);
+  check_value_size(static_cast<size_t>(length));
+  std::string bits;
+  for (int32_t place = length; place-- > 0;)
+    bits.push_back((number >> std::min(place, 63) & 1) != 0 ? '1' : '0');
+  return bits;
+}
+
+int64_t bits_to_integer(Call call, std::string_view bits) {
+  if (std::ssize(bits) > 8 * int64_t{declared_size(call.node.type)}) integer_out_of_range(call.result_type());
+  uint64_t number = 0;
+  for (const char digit : bits) number = number << 1 | (digit == '1' ? 1 : 0);
+  return call.result_type() == int4 ? static_cast<int32_t>(number) : static_cast<int64_t>(number);
+}
+
+bool is_integer_to_bits(Type from, Type to) { return to.is(bit) && (from.is(int4) || from.is(int8)); }
+
 Value jsonb_to_scalar(Call call, std::string_view text) {
   const Json value(text);
   const TypeId to = call.result_type();
@@ -197,7 +216,7 @@ std::optional<Cast> cast_between_numbers(Type from, Type to) {
   return Cast{assignment, from.is(numeric) ? strict<numeric_to_integer> : strict<floating_to_integer>};
 }
 
-// The casts of time, JSON and network addresses that do not simply go through text.
+// The casts of time, JSON, bit strings and network addresses that do not simply go through text.
 std::optional<Cast> find_special_cast(Type from, Type to) {
   if (to.is(time_of_day)) {
     if (from.is(interval)) return Cast{assignment, strict<interval_to_clock>};
@@ -209,6 +228,10 @@ std::optional<Cast> find_special_cast(Type from, Type to) {
   if (from.is(jsonb) && (to.is(boolean) || to.is(numeric) || is_integer(to) || is_floating(to))) {
     return Cast{explicit_cast, strict<jsonb_to_scalar>};
   }
+  if (is_integer_to_bits(from, to)) return Cast{explicit_cast, strict<integer_to_bits>};
+  if (from.is(bit) && (to.is(int4) || to.is(int8))) return Cast{explicit_cast, strict<bits_to_integer>};
+  if (category_of(from) == TypeCategory::bit_string && category_of(to) == TypeCategory::bit_string)
+    return Cast{implicit, unchanged};
   if (category_of(from) != TypeCategory::network) return std::nullopt;
   if (to.is(inet)) return Cast{implicit, unchanged};
   if (to.is(cidr)) return Cast{assignment, strict<inet_to_cidr>};
@@ -328,7 +351,8 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
   }
   if (operand->type.unmodified() != to.unmodified() && !(operand->type.is_array && to.is_array)) {
     const Cast cast = find_cast(operand->type, to).value();
-    operand = wrap(operand, to.unmodified(), cast.evaluator, cast.stability, arena);
+    operand = wrap(operand, is_integer_to_bits(operand->type, to) ? to : to.unmodified(), cast.evaluator,
+                   cast.stability, arena);
   }
   if (operand->type == to) return operand;
   if (to.is_array) {
@@ -345,6 +369,10 @@ const Expression* make_cast(const Expression* operand, Type to, Coercion coercio
 }
 
 const Expression* make_stored_reference(const Expression* name, Type to, Arena& arena) {
+  if (to.is_array) {
+    const Expression* element = make_column(0, TypeId::text, "", arena);
+    return make_array_cast(name, make_stored_reference(element, to.element(), arena), arena);
+  }
   Expression cast = *make_cast(name, to, Coercion::explicit_cast, arena);
   cast.evaluator = look_up_once_if_possible<name_to_reference<&FunctionHost::find_stored_object>>;
   return make_node(cast, cast.arguments, arena);

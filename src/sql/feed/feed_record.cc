@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/formats.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/records.h"
 #include "txn/history/snapshots.h"
@@ -13,6 +14,7 @@ namespace {
 // The record of 0.3.0 begins with `first_kept`, which is never one of these.
 constexpr FeedPosition mark_of_second_format = FeedPosition::endless;
 constexpr FeedPosition mark_of_third_format{UINT64_MAX - 1};
+static_assert(formats::change_feed.version == 3);
 
 // 0.4.0 kept where the changes of 0.3.0 end, and the publications of that time.
 void skip_old_backlog(Decoder& in) {

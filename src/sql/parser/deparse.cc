@@ -62,6 +62,8 @@ class Deparser {
         return put_number(std::to_string(literal.integer));
       case ast::Literal::Kind::number:
         return put_number(literal.text);
+      case ast::Literal::Kind::bits:
+        return write(literal.text.substr(0, 1), quote_literal(literal.text.substr(1)));
       case ast::Literal::Kind::string:
         const auto respelled = respellings_.find(literal.offset);
         const std::string quoted =
@@ -172,6 +174,7 @@ class Deparser {
         node.over != nullptr) {
       cannot_store();
     }
+    if (casts_.contains(node.name.position - 1)) return (*this)(as_cast(node));
     if (!node.has_sql_syntax) return put_call(node);
     for (const SqlSyntax& syntax : sql_syntaxes) {
       if (syntax.function == node.name.name && syntax.arguments == node.arguments.size()) {

@@ -12,8 +12,13 @@ namespace spillway::sql {
 // New values for quoted literals, and ids for the names of types, by their offset in the statement.
 using Respellings = std::map<uint32_t, std::string>;
 
-// The names of the types to which quoted literals are to be cast, likewise.
+// The names of the types to which quoted literals are to be cast, likewise. An empty one at the name of a call
+// says that it means a cast.
 using AddedCasts = std::map<uint32_t, std::string>;
+
+inline ast::TypeCast as_cast(const ast::FunctionCall& call) {
+  return {&call.arguments.front(), {.name = call.name}};
+}
 
 // The text parses back to the same tree when it follows "SELECT ". Fails with 0A000 on what no definition
 // may hold: subqueries, parameters, aggregates and the like. A star in a ROW is written out as `columns`, if

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "sql/executor/operators/alternatives.h"
+#include "sql/executor/operators/inverted_scan.h"
 #include "sql/executor/operators/range_merge.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/expression/tree.h"
@@ -11,6 +12,7 @@
 #include "sql/planner/implied_conditions.h"
 #include "sql/planner/index_matching.h"
 #include "sql/planner/indexes.h"
+#include "sql/planner/inverted_paths.h"
 #include "sql/planner/partitions.h"
 #include "sql/planner/simplified_conditions.h"
 #include "sql/types/compare.h"
@@ -20,6 +22,7 @@ namespace {
 
 // Bounds the work of planning an OR, and of telling its parts apart in each row.
 constexpr size_t max_split_conditions = 2000;
+constexpr double guessed_share_with_terms = 0.001;
 
 std::vector<bool> used_columns(const TableSlots& slots, const Planner& planner) {
   std::vector<bool> used;
@@ -69,6 +72,8 @@ class PathChooser {
     if (std::ranges::none_of(paths_, &AccessPath::has_unique_keys)) {  // PV3.
       simplify_conditions();
       std::erase_if(paths_, [&](const AccessPath& path) { return merges_too_many(path); });
+      inverted_paths_ =
+          paths_through_inverted_indexes(planner, slots, request_.conditions, request.conditions);
     }
     if (table_.is_partitioned())
       pruning_ =
@@ -91,13 +96,14 @@ class PathChooser {
     if (const auto ideal = std::ranges::find_if(paths_, is_ideal); ideal != paths_.end()) return *ideal;
 
     std::vector<AccessPath> candidates = paths_;
+    candidates.insert(candidates.end(), inverted_paths_.begin(), inverted_paths_.end());
     const auto is_primary = [](const AccessPath& path) { return path.index->is_primary(); };
     if (std::ranges::none_of(paths_, is_primary))
       candidates.push_back({.remaining = {request_.conditions.begin(), request_.conditions.end()}});
     if (may_split) add_split_paths(candidates);
     if (candidates.size() == 1) return std::move(candidates.front());
     const auto uses_no_index = [](const AccessPath& path) {
-      return path.index == nullptr && path.alternatives.empty();
+      return path.index == nullptr && path.alternatives.empty() && !path.is_inverted();
     };
     std::vector<double> costs;
     for (const AccessPath& path : candidates) {
@@ -182,7 +188,8 @@ class PathChooser {
     double total = 0;
     for (const AccessPath& one : path.alternatives) total += cost::subquery_start + cost_of_all_rows(one);
     if (!path.alternatives.empty()) return total;
-    double per_row = !fetches_rows(path)        ? cost::scanned_row
+    double per_row = path.is_inverted()         ? cost::row_with_terms
+                     : !fetches_rows(path)      ? cost::scanned_row
                      : fetches_neighbours(path) ? cost::neighbouring_row
                                                 : cost::fetched_row;
     for (const Expression* condition : path.remaining) {
@@ -218,6 +225,7 @@ class PathChooser {
   }
 
   std::optional<double> probe(const AccessPath& path) {
+    if (path.is_inverted()) return estimator_.rows_with_terms(table_, path.terms, path.searched);
     if (path.has_unique_keys() || (path.index == nullptr && !path.searched.empty()))
       return count_ranges(path.search);
     if (path.index == nullptr || (path.searched.empty() && path.index->predicate.empty()))
@@ -232,6 +240,7 @@ class PathChooser {
 
   double entries_read(const AccessPath& path) {
     if (const std::optional<double> found = probe(path)) return *found;
+    if (path.is_inverted()) return estimator_.table_rows(table_) * guessed_share_with_terms;
     const KeySearch& search = path.search;
     if (!search.any_of.empty())
       return estimator_.table_rows(table_) * estimator_.selectivity(path.searched, &slots_);
@@ -279,6 +288,12 @@ class PathChooser {
         found = count;
       }
     }
+    for (const AccessPath& path : inverted_paths_) {
+      const double count = entries_read(path);
+      if (found && *found <= count) continue;
+      narrowest = &path;
+      found = count;
+    }
     Conditions others(request_.conditions.begin(), request_.conditions.end());
     std::erase_if(others, [&](const Expression* each) { return joins_fixed_column(*each); });
     if (narrowest != nullptr)
@@ -321,7 +336,9 @@ class PathChooser {
           return std::ranges::find_first_of(path.searched, own) != path.searched.end();
         };
         PathChooser chooser(planner_, slots_, {narrowed});
-        if (std::ranges::none_of(chooser.paths_, serves_part)) break;
+        if (std::ranges::none_of(chooser.paths_, serves_part) &&
+            std::ranges::none_of(chooser.inverted_paths_, serves_part))
+          break;
         split.depends_on_outer_row |=
             split.alternatives.emplace_back(chooser.choose(/*may_split=*/false)).depends_on_outer_row;
       }
@@ -335,6 +352,7 @@ class PathChooser {
   const Table& table_;
   RowRequest request_;
   std::vector<AccessPath> paths_;
+  std::vector<AccessPath> inverted_paths_;
   Conditions simplified_;
   std::vector<OrderKey> simplified_order_;
   bool is_empty_ = false;
@@ -435,8 +453,15 @@ OperatorPointer make_scan(const TableSlots& slots, std::string_view alias, const
   scan->entry_reader = reader_of_entries(slots, path, planner);
   scan->search = path.search;
   scan->direction = path.direction;
-  scan->searched = planner.all_of(path.searched);
   scan->filter = planner.all_of(cheapest_first(path.remaining));
+  if (path.is_inverted()) {
+    auto inverted = std::make_unique<InvertedScan>();
+    inverted->whole_table = std::move(scan);
+    inverted->search = path.terms;
+    inverted->searched = planner.all_of(path.searched);
+    return inverted;
+  }
+  scan->searched = planner.all_of(path.searched);
   planner.hint(path.hint());
   return scan;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/executor/operators/scan.h"
+#include "sql/executor/term_search.h"
 #include "sql/expression/order_key.h"
 #include "sql/planner/cost.h"
 #include "sql/planner/planner.h"
@@ -14,6 +15,7 @@ namespace spillway::sql {
 struct AccessPath {
   bool has_unique_keys() const;
   bool finds_one_row() const;
+  bool is_inverted() const { return terms.index != nullptr; }
   // Where it will begin to read. It is empty if that is not one place in an index.
   KeyHint hint() const;
 
@@ -30,6 +32,7 @@ struct AccessPath {
   std::optional<TreeId> row_tree = {};   // For hint().
   std::vector<OrderKey> merged_by = {};  // If the order comes from merging the ranges of its list.
   bool is_empty = false;                 // No row can pass the conditions.
+  TermSearch terms = {};  // In place of `index` and `search`. All that is searched also remains.
 };
 
 // Any other table that the conditions name has its row in the frame when the scan starts.

@@ -344,9 +344,41 @@ bool Clause::has_only_outer_columns(Expressions values) const {
   return has_outer && !has_own;
 }
 
+void Clause::begin_aggregate() {
+  const std::vector<EnclosingQuery>& enclosing = planner_.enclosing_queries();
+  passed_before_aggregate_ = enclosing.empty() ? 0 : enclosing.back().arguments.size();
+}
+
+// The query around computes it, and passes its result in place of the columns that only it has used.
+const Expression* Clause::outer_aggregate(AggregateCall call, std::optional<size_t> earlier_arguments) {
+  std::vector<EnclosingQuery>& enclosing = planner_.enclosing_queries();
+  reject(!earlier_arguments || enclosing.back().clause == nullptr,
+         "this aggregate over the rows of an outer query");
+  EnclosingQuery outer = std::move(enclosing.back());
+  const auto over_outer_rows = [&](const Expression& node) -> const Expression* {
+    reject(node.subquery != nullptr, "a subquery in an aggregate over the rows of an outer query");
+    if (node.kind != ExpressionKind::column) return nullptr;
+    return outer.arguments.at(std::ranges::find(outer.argument_slots, node.index) -
+                              outer.argument_slots.begin());
+  };
+  const Expression* result = nullptr;
+  {
+    enclosing.pop_back();
+    const absl::Cleanup return_inside = [&] { enclosing.push_back(std::move(outer)); };
+    for (const Expression** part : {&call.argument, &call.filter}) {
+      if (*part != nullptr) *part = rewrite(**part, planner_.arena(), over_outer_rows);
+    }
+    outer.arguments.resize(*earlier_arguments);
+    outer.argument_slots.resize(*earlier_arguments);
+    result = outer.clause->aggregate(call);
+  }
+  return planner_.pass_inward(result, result->name, enclosing.size() - 1);
+}
+
 const Expression* Clause::aggregate(const AggregateCall& call) {
-  reject(has_only_outer_columns(std::array{call.argument, call.filter}),
-         "an aggregate over the rows of an outer query");
+  const std::optional<size_t> earlier_arguments = std::exchange(passed_before_aggregate_, std::nullopt);
+  if (has_only_outer_columns(std::array{call.argument, call.filter}))
+    return outer_aggregate(call, earlier_arguments);
   if (aggregates_ == nullptr) {
     fail(sqlstate::grouping_error, "aggregate functions are not allowed in {}", title_);
   }
@@ -378,7 +410,9 @@ PlannedSubquery Clause::bind_subquery(
     const ast::SelectStmt& select,
     absl::FunctionRef<void(const std::shared_ptr<BoundSelect>&, InnerQuery&)> plan) {
   limit_list(planner_.plan().subqueries.size(), "the subqueries of a statement");
-  planner_.enclosing_queries().push_back({&names_});
+  // Inside an aggregate it can take no other, whose result that one would read before it is there.
+  planner_.enclosing_queries().push_back(
+      {.names = &names_, .clause = passed_before_aggregate_ ? nullptr : this});
   const absl::Cleanup leave = [&] { planner_.enclosing_queries().pop_back(); };
   const std::shared_ptr<BoundSelect> query = bind_query(select, planner_);
   auto inner =

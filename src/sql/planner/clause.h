@@ -43,6 +43,7 @@ class Clause : public Scope {
 
   const Expression* column(std::string_view table, std::string_view name) override;
   const Expression* qualified_column(const ast::ColumnRef& name) override;
+  void begin_aggregate() override;
   const Expression* aggregate(const AggregateCall& call) override;
   PlannedSubquery subquery(const ast::SubqueryExpr& link) override;
   NamedType type(const ast::TypeName& written) override { return planner_.find_type(written); }
@@ -89,12 +90,15 @@ class Clause : public Scope {
   const Names* names_with_table(std::string_view table) const;
   const Expression* pass_from(const Names& names, const Expression* value, std::string_view name);
   bool has_only_outer_columns(Expressions values) const;
+  const Expression* outer_aggregate(AggregateCall call, std::optional<size_t> earlier_arguments);
 
   const Names& names_;
   std::string_view title_;
   std::vector<Aggregate>* aggregates_;
   SetCalls* sets_ = nullptr;
   Windows* windows_ = nullptr;
+  // How many values the query around had passed to this one when the present aggregate began.
+  std::optional<size_t> passed_before_aggregate_;
 };
 
 }  // namespace spillway::sql

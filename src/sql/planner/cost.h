@@ -20,6 +20,7 @@ inline constexpr double descent = 700;  // To one key, or to the start of a rang
 inline constexpr double scanned_row = 60;
 inline constexpr double fetched_row = 550;       // By an entry of a secondary index.
 inline constexpr double neighbouring_row = 200;  // The same, if the index has the order of the table.
+inline constexpr double row_with_terms = 200;    // By an inverted index, which has that order too.
 // Reading all of a table conflicts with every writer under SERIALIZABLE, and the table may hold any number of
 // the transaction's own rows, which no estimate counts. So an index wins even on a small table.
 inline constexpr double whole_table = 100'000;

@@ -241,6 +241,28 @@ std::optional<double> Estimator::rows_found(const Table& table, const Index* ind
   return observe(subject, 0, [probe, rows_per_leaf](RunContext& run) { return probe(run, rows_per_leaf); });
 }
 
+std::optional<double> Estimator::rows_with_terms(const Table& table, const TermSearch& search,
+                                                 Expressions searched) {
+  if (!std::ranges::all_of(search.tests, is_known_at_start, &TermTest::operand)) return std::nullopt;
+  const PartitionMap* map = table.is_partitioned() ? &use_partition_map(table, plan_) : nullptr;
+  return observe(subject_of("found", search.index->tree, searched), 0,
+                 [&table, search, map](RunContext& run) {
+                   constexpr size_t most_partitions = 4;
+                   Transaction& transaction = run.session.transaction;
+                   const SoughtTerms sought = search.compute(run.evaluation);
+                   const auto rows_in = [&](const Table& holder, const Index* index) {
+                     return sought.narrows_nothing() || index == nullptr || !index->is_inverted
+                                ? count_rows(transaction.estimate_size(holder.tree), guessed_rows_per_leaf)
+                                : estimate_rows_with(sought, index->tree, transaction);
+                   };
+                   if (map == nullptr) return rows_in(table, search.index);
+                   return estimate_sum(map->partitions().size(), most_partitions, [&](size_t place) {
+                     const Table& partition = *map->partitions()[place];
+                     return rows_in(partition, inherited_copy(partition.indexes, search.index->id));
+                   });
+                 });
+}
+
 std::optional<double> Estimator::rows_per_prefix(const Table& table, const Index& index, size_t columns) {
   const TableStatistics::OfTree* tree = statistics_of(table, &index);
   if (tree == nullptr) return std::nullopt;

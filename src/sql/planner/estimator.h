@@ -15,6 +15,7 @@
 #include "sql/executor/operators/scan.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/table_statistics.h"
+#include "sql/executor/term_search.h"
 #include "sql/planner/cost.h"
 
 namespace spillway::sql {
@@ -39,6 +40,8 @@ class Estimator {
   // alone. `pruning` says which partitions count.
   std::optional<double> rows_found(const Table& table, const Index* index, const KeySearch& search,
                                    Expressions searched, const KeySearch& pruning);
+  // The same for an inverted index.
+  std::optional<double> rows_with_terms(const Table& table, const TermSearch& search, Expressions searched);
   // For a search with any values. Nothing if the table has no statistics.
   std::optional<double> rows_per_prefix(const Table& table, const Index& index, size_t columns);
   // The share of rows that pass. With a table, the columns of all others count as fixed.

@@ -41,7 +41,7 @@ class ForeignKeyPlanner {
       if (std::ranges::count(writes.updated_columns, column) > 0) writes.inserts = writes.deletes = true;
     }
     for (const TableWriter& partition : writer.partitions()) {
-      if (!writes.updated_columns.empty() && may_change_updated_rows(planner_.schema(), partition.table()))
+      if (!writes.updated_columns.empty() && may_change_updated_rows(planner_, partition.table()))
         writes.inserts = writes.deletes = true;
     }
     for (TableWriter& partition : writer.partitions()) unplanned_.emplace_back(&partition, writes);
@@ -60,7 +60,7 @@ class ForeignKeyPlanner {
     if (writes.deletes) events.push_back(TriggerEvent::erase);
     if (!writes.updated_columns.empty()) events.push_back(TriggerEvent::update);
     writer.set_triggers(plan_triggers(writer.table(), events, writes.updated_columns, planner_));
-    if (!writes.updated_columns.empty() && may_change_updated_rows(planner_.schema(), writer.table())) {
+    if (!writes.updated_columns.empty() && may_change_updated_rows(planner_, writer.table())) {
       writes.updated_columns.resize(writer.table().columns.size());
       std::iota(writes.updated_columns.begin(), writes.updated_columns.end(), 0);
     }
@@ -78,13 +78,14 @@ class ForeignKeyPlanner {
     const bool may_move = table.primary_key() != nullptr &&
                           std::ranges::any_of(table.primary_key()->columns, is_updated, &IndexColumn::column);
     TableReferences references;
+    if (planner_.is_replica()) return references;
     for (const ForeignKey& key : table.foreign_keys) {
-      if (writes.inserts || may_move || updates_any(key.columns))
+      if (!key.is_off_for_child && (writes.inserts || may_move || updates_any(key.columns)))
         references.to_parents.push_back(&use(table, key));
     }
     for (const auto& [child, key] : keys_to(table)) {
       const bool updates = updates_any(key->parent_columns);
-      if (!writes.deletes && !may_move && !updates) continue;
+      if (key->is_off_for_parent || (!writes.deletes && !may_move && !updates)) continue;
       Reference& reference = use(*child, *key);
       references.from_children.push_back(&reference);
       if (writes.deletes && reference.on_delete == nullptr)

@@ -47,6 +47,7 @@ struct Relation {
   std::optional<size_t> uses_by_own_join = {};
   bool is_uncorrelated = false;      // It has the same rows in each run of a correlated subquery.
   std::optional<Slot> witness = {};  // True in each of its rows (names.h).
+  bool is_common_table = false;      // An entry of WITH.
 };
 
 class BoundSelect;

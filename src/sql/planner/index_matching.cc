@@ -39,20 +39,12 @@ bool is_ctid_of(const TableSlots& slots, const Expression& value) {
   return value.kind == ExpressionKind::column && value.index == slots.key();
 }
 
-bool is_known_before_scan(const TableSlots& slots, const Expression& expression) {
-  bool known = !expression.depends_on.is_volatile;
-  sql::visit(expression, [&](const Expression& node) {
-    return known = known && !column_in(slots, node) && !is_ctid_of(slots, node);
-  });
-  return known;
-}
-
 // Numbers what the keys of a table's indexes hold: its columns, and after them the expressions.
 class IndexedValues {
  public:
   IndexedValues(const TableSlots& slots, Planner& planner) : slots_(slots), plan_(planner.plan()) {
     for (const Index& index : slots.table->indexes) {
-      if (!index.is_built() || planner.schema().hides(index)) continue;
+      if (!index.has_entries() || planner.schema().hides(index)) continue;
       for (const Expression* key : use_index_format(*slots.table, index, plan_).keys()) {
         if (without_relabelling(*key).kind != ExpressionKind::column && !find_computed(*key, 0))
           computed_.push_back(key);
@@ -456,6 +448,14 @@ void require_literals_for_indexes(const IndexedValues& values, Expressions condi
 }
 
 }  // namespace
+
+bool is_known_before_scan(const TableSlots& slots, const Expression& expression) {
+  bool known = !expression.depends_on.is_volatile;
+  sql::visit(expression, [&](const Expression& node) {
+    return known = known && !column_in(slots, node) && !is_ctid_of(slots, node);
+  });
+  return known;
+}
 
 std::optional<AccessPath> path_by_ctid(const TableSlots& slots, Expressions conditions) {
   for (const Expression* condition : conditions) {

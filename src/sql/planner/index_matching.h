@@ -13,6 +13,9 @@ namespace spillway::sql {
 std::vector<AccessPath> paths_through_indexes(Planner& planner, const TableSlots& slots,
                                               const RowRequest& request, Expressions as_written = {});
 
+// Whether a scan can compute it once, as it starts.
+bool is_known_before_scan(const TableSlots& slots, const Expression& expression);
+
 // For `ctid =` and `ctid IN`.
 std::optional<AccessPath> path_by_ctid(const TableSlots& slots, Expressions conditions);
 

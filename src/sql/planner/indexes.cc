@@ -129,7 +129,7 @@ const Expression* plan_with_checks(const std::string& text, const Table& table, 
 const Expression* plan_index_checks(const Table& table, const Index& index, Plan& plan) {
   std::set<ObjectDependency> uses;
   for_each_text_of(index, [&](const std::string& text) { add_dependencies({index.id}, text, uses); });
-  if (uses.empty() || !index.is_built()) return nullptr;  // No built-in type has a domain.
+  if (uses.empty() || !index.has_entries()) return nullptr;  // No built-in type has a domain.
 
   bool has_checks = false;
   const auto planned = [&](const std::string& text) {
@@ -164,7 +164,7 @@ const Expression* plan_index_expression(const std::string& text, const Table& ta
 IndexFormat plan_index_format(const Table& table, const Index& index, Plan& plan) {
   if (index.is_simple()) return {table, index};
   const Expression* never = make_constant(TypeId::boolean, Value::of_bool(false), plan.arena);
-  if (!index.is_built()) return {table, index, plan.arena.copy(Expressions(&never, 1)), never};
+  if (!index.has_entries()) return {table, index, plan.arena.copy(Expressions(&never, 1)), never};
   std::vector<const Expression*> keys;
   for (const IndexColumn& part : index.columns) {
     keys.push_back(part.is_computed() ? plan_index_expression(part.expression, table, plan)

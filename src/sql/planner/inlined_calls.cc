@@ -9,6 +9,7 @@
 #include "sql/expression/tree.h"
 #include "sql/planner/table_rules.h"
 #include "sql/settings/parameters.h"
+#include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
 namespace {
@@ -23,12 +24,35 @@ const Expression* with_immutable_labels(const Expression& body, Arena& arena) {
   });
 }
 
+// A body in PL/pgSQL that is only BEGIN RETURN x; END becomes SELECT x; END, which is two statements of SQL. It is
+// empty if the body begins otherwise.
+std::string return_as_query(std::string_view body) {
+  TextScanner in(body);
+  for (const std::string_view keyword : {"begin", "return"}) {
+    for (in.skip_spaces(); in.rest().starts_with("--"); in.skip_spaces())
+      in.take_while([](char each) { return each != '\n' && each != '\r'; });
+    if (!equals_ignoring_case(in.letters(), keyword)) return "";
+  }
+  return is_space(in.peek()) || in.peek() == '(' ? fmt::format("SELECT {}", in.rest()) : "";
+}
+
+std::string query_of(const StoredFunction& function) {
+  return function.language == Language::sql ? function.body : return_as_query(function.body);
+}
+
+const ast::Expr* sole_result(const ParseTree& tree, Language language) {
+  const auto statements = tree.statements();
+  const bool is_alone = language == Language::sql
+                            ? statements.size() == 1
+                            : statements.size() == 2 && statements.back().is<ast::TransactionStmt>();
+  return is_alone ? ast::sole_expression(statements.front()) : nullptr;
+}
+
 // Over the function's parameters. Null if it will not do. In the catalog's text, a name means only a built-in
 // function.
 const Expression* bind_body(const StoredFunction& function, ParseTree::Origin origin, Planner& outer) try {
-  const ParseTree tree(function.body, origin);
-  const ast::Expr* written =
-      tree.statements().size() == 1 ? ast::sole_expression(tree.statements().front()) : nullptr;
+  const ParseTree tree(query_of(function), origin);
+  const ast::Expr* written = sole_result(tree, function.language);
   if (written == nullptr) return nullptr;
   for_each_type_name(*written, [](const ast::TypeName& type) {
     reject(type.name.schema != "pg_catalog" &&
@@ -40,13 +64,15 @@ const Expression* bind_body(const StoredFunction& function, ParseTree::Origin or
   planner.binder().set_case_rules(outer.binder().case_rules());
   NamedValues parameters;
   for (const FunctionParameter* input : function.inputs()) {
+    if (function.language == Language::plpgsql && input->name == "found") return nullptr;  // FOUND hides it.
     const ObjectId domain = origin == ParseTree::Origin::client ? input->declared.domain : ObjectId{};
     types.declare(types.types.size(), {input->declared.type, static_cast<uint32_t>(domain),
                                        static_cast<uint32_t>(input->declared.element_domain)});
     parameters.push_back({input->name, planner.binder().parameter(static_cast<int32_t>(types.types.size()))});
   }
-  const Expression* body = planner.binder().coerce(bind_over_names(*written, {{}, parameters}, planner),
-                                                   function.result.type, Coercion::assignment);
+  const Expression* body =
+      planner.binder().coerce(bind_over_names(*written, {function.name, parameters}, planner),
+                              function.result.type, Coercion::assignment);
   if (body != nullptr) body = with_immutable_labels(*body, planner.arena());
   if (body == nullptr || body->depends_on.statement || body->depends_on.is_volatile) return nullptr;
   if (const auto* domain = planner.schema().find<UserType>(function.result.domain);
@@ -71,7 +97,8 @@ const Expression* bind_body(const StoredFunction& function, ParseTree::Origin or
 }  // namespace
 
 bool may_be_inlined(const StoredFunction& function) {
-  return function.language == Language::sql && function.volatility == Volatility::immutable &&
+  return function.volatility == Volatility::immutable &&
+         (function.language == Language::sql || !return_as_query(function.body).empty()) &&
          !function.returns_set && function.result.type.id != TypeId::record &&
          (function.result.domain == ObjectId{} || function.element.has_value());
 }
@@ -102,8 +129,21 @@ bool is_used_by_index(const Schema& schema, const StoredFunction& function) {
   });
 }
 
+bool may_name_itself(const StoredFunction& function) {
+  const ParseTree tree(query_of(function), ParseTree::Origin::catalog);
+  const ast::Expr* const result = sole_result(tree, function.language);
+  bool has_qualifier = false;
+  if (result == nullptr) return false;
+  walk(*result, [&](const ast::Expr& node) {
+    has_qualifier |= node.is<ast::ColumnRef>() && !node.as<ast::ColumnRef>()->table.empty();
+    return true;
+  });
+  return has_qualifier;
+}
+
 void refuse_function_in_index() {
-  unsupported("a user's function in an index, other than one expression in SQL of built-in parts,");
+  unsupported(
+      "a user's function in an index, other than one expression of built-in parts, in SQL or after RETURN,");
 }
 
 const Expression* inline_calls(const Expression& root, Planner& planner,

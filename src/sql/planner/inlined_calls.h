@@ -1,5 +1,5 @@
 // An index is computed without a session, so it can call a user's function only by taking in its body. That
-// must be one immutable expression in SQL, of built-in parts.
+// must be one immutable expression of built-in parts: in SQL, or after RETURN in PL/pgSQL.
 //   IL1. Such a function cannot be changed while an index uses it, so the index's entries stay right (I4).
 //   IL2. A statement takes in the body too, and so is recognised as asking for what the index holds.
 #pragma once
@@ -15,6 +15,8 @@ bool may_be_inlined(const StoredFunction& function);
 // that an index would take in computes something else.
 bool calls_an_overload(const StoredFunction& function, const Plan& caller);
 bool is_used_by_index(const Schema& schema, const StoredFunction& function);
+// Whether its body may call a parameter by the function's name, and so would not survive a rename.
+bool may_name_itself(const StoredFunction& function);
 [[noreturn]] void refuse_function_in_index();
 
 // With the body in place of each call that `wants` it, and that can have it.

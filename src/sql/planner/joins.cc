@@ -7,6 +7,7 @@
 #include "sql/executor/operators/join.h"
 #include "sql/executor/operators/lookahead.h"
 #include "sql/executor/operators/presorted.h"
+#include "sql/executor/operators/side_by_side.h"
 #include "sql/executor/operators/sources.h"
 #include "sql/executor/operators/streaming.h"
 #include "sql/expression/tree.h"
@@ -19,6 +20,38 @@ namespace spillway::sql {
 namespace {
 
 // It recurses once for each link of a chain of UNIONs, so what has large variables is not inlined.
+// The lookups of several joins that follow from one and the same outer row, as the two accounts of a transfer do.
+class LookupsOfOneRow {
+ public:
+  void add(NestedLoop& loop, RelationSet outer_members, const LookaheadTargets& entries,
+           const FromClause& from) {
+    if (entries.empty()) return;
+    if (first_loop_ == nullptr) {
+      first_loop_ = &loop;
+      members_ = outer_members;
+    }
+    const auto is_unknown = [&](Slot slot) {
+      const RelationSet holders = from.relations_holding(slot);
+      return holders == 0 || (holders & ~members_) != 0;
+    };
+    std::ranges::copy_if(entries, std::back_inserter(targets_), [&](const LookaheadTarget& entry) {
+      return !entry.hint.is_empty() &&
+             std::ranges::none_of(entry.hint.expressions(),
+                                  [&](const Expression* value) { return reads_column(*value, is_unknown); });
+    });
+  }
+
+  void fetch_together() {
+    if (first_loop_ != nullptr)
+      first_loop_->outer = with_prefetch_for_row(std::move(first_loop_->outer), std::move(targets_));
+  }
+
+ private:
+  NestedLoop* first_loop_ = nullptr;
+  RelationSet members_ = 0;
+  LookaheadTargets targets_;
+};
+
 class JoinBuilder {
  public:
   JoinBuilder(const FromClause& from, Planner& planner, std::optional<JoinTarget> target = {})
@@ -33,6 +66,7 @@ class JoinBuilder {
     if (!graph.gate.empty() || graph.parts.empty())
       joined.root = with_filter(one_empty_row(), planner_.all_of(graph.gate));
     RelationSet members = 0;
+    LookupsOfOneRow lookups;
     for (const JoinStep& step : *steps) {
       const JoinPart& part = *step.part;
       if (step.bulk && !step.bulk->is_lookup) {
@@ -50,10 +84,11 @@ class JoinBuilder {
                      : (part.needs & ~members) != 0 ? read_distinct(step, of_part)
                      : !hashing                     ? look_up(*part.relation, of_part, inner_starts.is_once)
                                                     : read_through_hash(step, of_part, *hashing);
-      join(joined, members, inner, step);
+      join(joined, members, inner, step, lookups);
       if (part.right) joined.root = with_filter(std::move(joined.root), planner_.all_of(tests));
       members |= part.members;
     }
+    if (starts.is_once && planner_.enclosing_queries().empty()) lookups.fetch_together();
     joined.root = with_filter(std::move(joined.root), planner_.all_of(graph.last));
     return joined;
   }
@@ -67,8 +102,8 @@ class JoinBuilder {
 
  private:
   // The outer side's order holds, or the inner side's if there is only one outer row.
-  [[gnu::noinline]] void join(Joined& outer, RelationSet outer_members, Joined& inner,
-                              const JoinStep& step) const {
+  [[gnu::noinline]] void join(Joined& outer, RelationSet outer_members, Joined& inner, const JoinStep& step,
+                              LookupsOfOneRow& lookups) const {
     const bool leads = (step.part->needs & ~outer_members) != 0;
     const JoinKind kind = leads ? JoinKind::inner : step.part->kind;
 
@@ -85,7 +120,9 @@ class JoinBuilder {
                    step.part->stops_at_match && !inner.has_one_row ? first_row_only() : RowWindow());
     loop->kind = kind;
     if (kind != JoinKind::inner) loop->inner_slots = from_.used_slots(step.part->members);
-    if (!outer.has_one_row && !inner.entries.empty()) {
+    if (outer.has_one_row) {
+      lookups.add(*loop, outer_members, inner.entries, from_);
+    } else if (!inner.entries.empty()) {
       const Demand demand = demand_for(inner.entries.front().hint);
       loop->outer = with_lookahead(std::move(loop->outer), from_.used_slots(outer_members),
                                    std::move(inner.entries), demand);
@@ -239,13 +276,14 @@ class JoinBuilder {
                    LookaheadTargets& entries) const {
     constexpr size_t most_entries = 4;
     for (const AccessPath& one : path.alternatives) add_entries(relation, one, request, entries);
-    if (!path.depends_on_outer_row || entries.size() == most_entries) return;
+    if (entries.size() == most_entries) return;
     LookaheadTarget target{path.hint(), relation.table, path.index};
     // As many as the first batches of the scan would ask for.
     constexpr size_t first_batch = next_batch_size(0);
     if (!target.hint.is_whole_key && !relation.table->is_partitioned() &&
         fetches_rows(relation.table_slots(), path, planner_))
       target.rows = first_batch + (request.is_limited() ? 0 : next_batch_size(first_batch));
+    if (!path.depends_on_outer_row) return planner_.subquery_lookahead().add_fixed_range(std::move(target));
     add_safe_part(std::move(target), entries);
   }
 

@@ -32,8 +32,9 @@ void check_clause(const ast::LockingClause& clause, const FromClause& from) {
 }
 
 bool covers(const ast::LockingClause& clause, const Relation& relation) {
-  return clause.tables.empty() ||
-         std::ranges::count(clause.tables, relation.alias, &ast::ObjectName::name) > 0;
+  return clause.tables.empty()
+             ? !relation.is_common_table
+             : std::ranges::count(clause.tables, relation.alias, &ast::ObjectName::name) > 0;
 }
 
 }  // namespace
@@ -53,7 +54,8 @@ std::vector<RowLock> plan_row_locks(ast::List<ast::LockingClause> clauses, const
       }
     }
     if (!policy) continue;
-    reject(relation.table == nullptr, "FOR UPDATE of a subquery, a function or a FULL JOIN");
+    reject(relation.table == nullptr,
+           "FOR UPDATE of a subquery, an entry of WITH, a function or a FULL JOIN");
     reject(from.is_nullable(relation), "FOR UPDATE of the nullable side of an outer join");
     locks.push_back(with_partitions(RowLock(relation.table_slots(), policy_of(*policy), mode,
                                             !planner.schema().foreign_keys_to(relation.table->id).empty()),

@@ -97,7 +97,8 @@ class ModificationPlanner {
 
     where_ = where_clause_->split(WhereClause::Joins::rechecked, others_);
     with.close();
-    if (target_.table.ignores(change_ ? TriggerEvent::update : TriggerEvent::erase)) {
+    if (!planner_.is_replica() &&
+        target_.table.ignores(change_ ? TriggerEvent::update : TriggerEvent::erase)) {
       reject(results.columns || !planner_.plan().writes_as.empty(),
              "RETURNING or another write beside a rule that does nothing");
       planner_.plan().writes_as = change_ ? "UPDATE" : "DELETE";
@@ -298,7 +299,8 @@ RowChange plan_set_clause(ast::List<ast::SetItem> targets, const TargetTable& ta
     if (std::ranges::count(change.assignments, slot, &Assignment::slot) > 0) {
       fail(sqlstate::syntax_error, R"(multiple assignments to same column "{}")", column.name);
     }
-    if ((column.identity == Identity::always || column.is_generated) && values[i] != nullptr) {
+    if (((column.identity == Identity::always && !planner.is_replica()) || column.is_generated) &&
+        values[i] != nullptr) {
       fail(sqlstate::generated_always, R"(column "{}" can only be updated to DEFAULT)", column.name);
     }
     change.assignments.push_back({slot, guard.checked(position, value, values[i])});

@@ -36,7 +36,9 @@ void adopt_columns(NamedValues& columns, const Object& relation) {
 FromClause::Part FromClause::read(const ast::TableRef& reference) {
   const auto& [name, alias] = reference;
   if (BoundPointer rows = name.schema.empty() ? read_common_table(name.name, planner_) : nullptr) {
-    return add_query(std::move(rows), std::string(name.name), alias);
+    Part part = add_query(std::move(rows), std::string(name.name), alias);
+    relations_.back().is_common_table = true;
+    return part;
   }
 
   if (std::optional<PlannedQuery> rows = plan_transition_table(name, planner_))

@@ -59,7 +59,8 @@ std::optional<Direction> direction_of_partitions(const PartitionMap& map, const 
 }
 
 // An index that is the partition's alone may be better than the table's, unless rows have to be merged.
-// So may the copy of an index that is `hidden` in the whole table.
+// So may the copy of an index that is `hidden` in the whole table. Copies of a GIN index need not have the
+// same terms, or any, so each partition sees to its own.
 bool wants_own_path(const Table& whole, std::span<const ObjectId> hidden, const Table& partition,
                     const AccessPath& path, const Schema& schema) {
   const bool is_hidden = path.index != nullptr && schema.hides(copy_in(partition, *path.index));
@@ -67,10 +68,12 @@ bool wants_own_path(const Table& whole, std::span<const ObjectId> hidden, const 
     fail(Status(Code::conflict, "the index is newer than the transaction's snapshot"));
   const auto is_its_own = [&](const Index& index) {
     const auto original = std::ranges::find(whole.indexes, index.inherited_from, &Index::id);
-    return original == whole.indexes.end() || std::ranges::count(hidden, original->id) > 0;
+    return index.is_inverted || original == whole.indexes.end() ||
+           std::ranges::count(hidden, original->id) > 0;
   };
-  return is_hidden || (path.ordered_keys == 0 && !path.has_unique_keys() &&
-                       std::ranges::any_of(partition.indexes, is_its_own));
+  return is_hidden || path.is_inverted() ||
+         (path.ordered_keys == 0 && !path.has_unique_keys() &&
+          std::ranges::any_of(partition.indexes, is_its_own));
 }
 
 // One index's keys may have room for NULL while its copy's have none.
@@ -100,6 +103,10 @@ PartitionMap& use_partition_map(const Table& table, Plan& plan) {
     const IndexFormat format = use_index_format(whole, index, plan);
     for (const Table* partition : map.partitions()) {
       const Index& copy = copy_in(*partition, index);
+      if (copy.is_inverted != index.is_inverted) {
+        use_index_format(*partition, copy, plan);
+        continue;
+      }
       plan.index_formats.try_emplace(&copy, *partition, copy, format.keys(), format.predicate());
     }
   }
@@ -110,7 +117,7 @@ OperatorPointer make_partition_scan(const TableSlots& slots, std::string_view al
                                     Planner& planner) {
   Plan& plan = planner.plan();
   const PartitionMap& map = use_partition_map(*slots.table, plan);
-  Conditions conditions = path.searched;
+  Conditions conditions = path.is_inverted() ? Conditions() : path.searched;
   conditions.insert(conditions.end(), path.remaining.begin(), path.remaining.end());
 
   auto all = std::make_unique<PartitionScan>(slots, map);

@@ -33,6 +33,7 @@ struct EnclosingQuery {
   std::vector<const Expression*> arguments = {};
   std::vector<Slot> argument_slots = {};
   bool has_volatile_subquery = false;
+  Scope* clause = nullptr;  // In which the subquery stands, while that is being bound.
 };
 
 // An entry of WITH, as the queries that may read it see it.
@@ -122,6 +123,7 @@ class Planner final : public EnumCatalog, public RowTypes {
   RequirementId require(const Object& object, Privileges privilege,
                         Requirement::Columns by = Requirement::Columns::none);
   // The columns are given by position. Without any, the privilege on any column will do.
+  bool is_replica() const { return plan_.search_path.is_replica(); }
   void require_on_columns(const Table& table, Privileges privilege, std::span<const size_t> columns);
   void require_column(RequirementId requirement, int16_t number);
   void require_usage_of(std::string_view name_space) const;

@@ -1,8 +1,10 @@
 #include "sql/planner/select.h"
 
+#include "sql/executor/operators/side_by_side.h"
 #include "sql/executor/query.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/select_planner.h"
+#include "sql/planner/subquery_lookahead.h"
 
 namespace spillway::sql {
 
@@ -41,6 +43,8 @@ PlannedQuery without_duplicates(PlannedQuery query, Planner& planner) {
 
 std::unique_ptr<Command> plan_select(const ast::SelectStmt& select, Planner& planner) {
   PlannedQuery query = plan_query(select, planner);
+  query.root =
+      with_prefetch_at_start(std::move(query.root), planner.subquery_lookahead().take_fixed_ranges());
   return std::make_unique<Query>(std::move(query.root), query.first, std::move(query.columns));
 }
 

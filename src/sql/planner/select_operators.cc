@@ -6,6 +6,7 @@
 #include "sql/executor/operators/join.h"
 #include "sql/executor/operators/presorted.h"
 #include "sql/executor/operators/ranking.h"
+#include "sql/executor/operators/side_by_side.h"
 #include "sql/executor/operators/sort.h"
 #include "sql/expression/comparison.h"
 #include "sql/expression/tree.h"
@@ -16,6 +17,12 @@
 
 namespace spillway::sql {
 namespace {
+
+Conditions values_of(std::span<const Assignment> outputs) {
+  Conditions values;
+  for (const Assignment& output : outputs) values.push_back(output.value);
+  return values;
+}
 
 // Not counting those inside a subquery, which PostgreSQL does not postpone.
 bool has_volatile_call(const Expression& node) {
@@ -78,6 +85,10 @@ void SelectPlanner::add_later_steps(Joined& rows, Demand& demand) {
   std::optional<std::vector<Slot>> input_slots;
   if (!rows.has_one_row && windows_.empty() && sets_.empty())
     input_slots = is_grouped() ? grouping_.slots() : from_.used_slots(from_.group().members());
+  if (rows.has_one_row && planner_.enclosing_queries().empty()) {
+    root = with_prefetch_for_row(std::move(root),
+                                 planner_.subquery_lookahead().targets_for_one_row(values_of(outputs_)));
+  }
   root = with_outputs_computed(std::move(root), outputs_, std::move(input_slots));
   if (is_distinct_) root = with_distinct(std::move(root));
   if (!demand.sorted.empty() && !is_sorted) root = with_sort(std::move(root), demand.sorted);
@@ -160,10 +171,8 @@ OperatorPointer SelectPlanner::with_groups_and_windows(OperatorPointer rows, con
 OperatorPointer SelectPlanner::with_outputs_computed(OperatorPointer rows, std::vector<Assignment> outputs,
                                                      std::optional<std::vector<Slot>> input_slots) const {
   if (input_slots) {
-    Conditions values;
-    for (const Assignment& output : outputs) values.push_back(output.value);
     rows = with_lookahead(std::move(rows), *std::move(input_slots),
-                          planner_.subquery_lookahead().targets_in(values));
+                          planner_.subquery_lookahead().targets_in(values_of(outputs)));
   }
   return with_projection(std::move(rows), std::move(outputs));
 }

@@ -167,7 +167,7 @@ const Expression* with_literals_of_indexes(const Expression& value, const Table&
   if (!value.depends_on.parameters || planner.parameters().stand_for_literals) return &value;
   Conditions calls;
   for (const Index& index : table.indexes) {
-    if (index.is_simple() || !index.is_built() || planner.schema().hides(index)) continue;
+    if (index.is_simple() || !index.has_entries() || planner.schema().hides(index)) continue;
     for (const Expression* key : use_index_format(table, index, planner.plan()).keys())
       add_calls_in(*key, calls);
   }

@@ -13,6 +13,13 @@ OperatorPointer SubqueryLookahead::add(const Subquery& subquery, const Enclosing
 }
 
 LookaheadTargets SubqueryLookahead::targets_in(Expressions values) const {
+  LookaheadTargets all = targets_for_one_row(values);
+  // Only a variant knows after how many lookups they should turn to a hash table.
+  if (!all.empty()) planner_.estimator().note_guess();
+  return all;
+}
+
+LookaheadTargets SubqueryLookahead::targets_for_one_row(Expressions values) const {
   constexpr size_t most_targets = 8;
   LookaheadTargets all;
   // Reading ahead would draw numbers, and lock rows, that a LIMIT then leaves unused.
@@ -28,9 +35,17 @@ LookaheadTargets SubqueryLookahead::targets_in(Expressions values) const {
       return node.depends_on.columns && node.depends_on.statement;
     });
   }
-  // Only a variant knows after how many lookups they should turn to a hash table.
-  if (!all.empty()) planner_.estimator().note_guess();
   return all;
+}
+
+void SubqueryLookahead::add_fixed_range(LookaheadTarget target) {
+  constexpr size_t most_ranges = 6;
+  const auto is_fixed = [](const Expression* value) {
+    return is_safe_to_look_ahead(*value) && !value->depends_on.columns;
+  };
+  if (target.rows > 0 && !target.hint.is_empty() && fixed_ranges_.size() < most_ranges &&
+      std::ranges::all_of(target.hint.expressions(), is_fixed))
+    fixed_ranges_.push_back(std::move(target));
 }
 
 const Expression* over_arguments(const Expression& value, std::span<const Slot> slots, Expressions arguments,

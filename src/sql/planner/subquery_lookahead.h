@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "sql/planner/bound_query.h"
@@ -17,6 +18,12 @@ class SubqueryLookahead {
   OperatorPointer add(const Subquery& subquery, const EnclosingQuery& passed, Joined rows);
   // Those of all subqueries in the values, in terms of the outer row.
   LookaheadTargets targets_in(Expressions values) const;
+  // The same for a query that has one outer row, and so no use for a hash table.
+  LookaheadTargets targets_for_one_row(Expressions values) const;
+
+  // Ranges of secondary indexes anywhere in the statement that follow from its parameters, and lead to rows.
+  void add_fixed_range(LookaheadTarget target);
+  LookaheadTargets take_fixed_ranges() { return std::exchange(fixed_ranges_, {}); }
 
  private:
   struct Entries {
@@ -26,6 +33,7 @@ class SubqueryLookahead {
 
   Planner& planner_;
   std::map<const Subquery*, Entries> entries_;
+  LookaheadTargets fixed_ranges_;
 };
 
 // The same value or places, computed from the arguments instead of the slots in which a subquery finds those.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/catalog/subscription.h"
 #include "sql/catalog/user_type.h"
 #include "sql/executor/sequences.h"
 #include "sql/expression/binding/builtin_names.h"
@@ -10,6 +11,7 @@
 #include "sql/parser/deparse.h"
 #include "sql/parser/identifiers.h"
 #include "sql/planner/clause.h"
+#include "sql/planner/id_functions.h"
 #include "sql/planner/indexes.h"
 #include "sql/planner/partitions.h"
 #include "sql/planner/session_functions.h"
@@ -62,6 +64,15 @@ class WhenClause final : public CheckClause {
 class DefaultClause final : public CheckClause {
  public:
   using CheckClause::CheckClause;
+
+  std::span<const Routine> system_routines(const ast::ObjectName& name) override {
+    const auto found = std::ranges::find(transaction_id_routines(), name.name, &Routine::name);
+    if (!may_be_builtin(name) || found == transaction_id_routines().end() || found->generator != nullptr)
+      return {};
+    if (found->stability == Stability::stable)
+      planner_.note_catalog_read();  // It describes the statement's view.
+    return {&*found, 1};
+  }
 
   const Expression* column(std::string_view /*table*/, std::string_view /*name*/) override {
     fail(sqlstate::feature_not_supported, "cannot use column reference in DEFAULT expression");
@@ -271,12 +282,13 @@ const Expression* plan_domain_rules(const Table& table, size_t position, Planner
 }
 
 TableWriter plan_writer(const Table& table, Planner& planner, std::span<const uint16_t> only_updated) {
+  if (!planner.is_replica()) require_no_copy_into(planner.schema(), table);
   planner.plan().written_tables.push_back(table.lock_tree());
   std::vector<const Expression*> checks;
   checks.reserve(table.checks.size());
   for (const Check& check : table.checks) checks.push_back(plan_check(check, table, planner));
   const bool may_set_any =
-      only_updated.empty() || table.is_partitioned() || may_change_updated_rows(planner.schema(), table);
+      only_updated.empty() || table.is_partitioned() || may_change_updated_rows(planner, table);
   for (size_t column = 0; column < table.columns.size(); ++column) {
     if (!may_set_any && !table.columns[column].is_generated && std::ranges::count(only_updated, column) == 0)
       continue;

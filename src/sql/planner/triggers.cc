@@ -19,16 +19,17 @@ struct DefinedTrigger {
 };
 
 // Those that are enabled, in the order in which they fire.
-std::vector<DefinedTrigger> triggers_of(const Schema& schema, const Table& table) {
+std::vector<DefinedTrigger> triggers_of(const Planner& planner, const Table& table) {
+  const bool is_replica = planner.is_replica();
   std::vector<DefinedTrigger> found;
   for (const Trigger& trigger : table.triggers) {
-    if (fires_in_state(trigger.enabled) && !(trigger.is_for_rows() && table.is_partitioned()))
+    if (fires_in_state(trigger.enabled, is_replica) && !(trigger.is_for_rows() && table.is_partitioned()))
       found.push_back({&trigger, &table});
   }
   if (!table.is_partition()) return found;
-  const Table& whole = partitioned_table_of(schema, table);
+  const Table& whole = partitioned_table_of(planner.schema(), table);
   for (const Trigger& trigger : whole.triggers) {
-    if (trigger.is_for_rows() && fires_in_state(state_in_partition(trigger, table)))
+    if (trigger.is_for_rows() && fires_in_state(state_in_partition(trigger, table), is_replica))
       found.push_back({&trigger, &whole});
   }
   std::ranges::sort(
@@ -42,7 +43,7 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
                                                    std::span<const uint16_t> updated_columns,
                                                    Planner& planner) {
   std::vector<BoundTrigger> bound;
-  for (const auto& [trigger, defined_on] : triggers_of(planner.schema(), table)) {
+  for (const auto& [trigger, defined_on] : triggers_of(planner, table)) {
     if (std::ranges::none_of(events, [&](TriggerEvent event) { return trigger->is_for(event); })) continue;
     const auto* function = planner.schema().find<StoredFunction>(trigger->function);
     if (function == nullptr)
@@ -65,8 +66,8 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
   return std::make_shared<TableTriggers>(table, std::move(bound));
 }
 
-bool may_change_updated_rows(const Schema& schema, const Table& table) {
-  return std::ranges::any_of(triggers_of(schema, table), [](const DefinedTrigger& each) {
+bool may_change_updated_rows(const Planner& planner, const Table& table) {
+  return std::ranges::any_of(triggers_of(planner, table), [](const DefinedTrigger& each) {
     return each.trigger->is_before() && each.trigger->is_for_rows() &&
            each.trigger->is_for(TriggerEvent::update);
   });
@@ -84,7 +85,7 @@ DomainGuard::DomainGuard(const Table& table, TriggerEvent event, Planner& planne
            (trigger.is_for(event) || (table.is_partitioned() && trigger.is_for(TriggerEvent::insert)));
   };
   const auto has_triggers = [&](const Table* each) {
-    return std::ranges::any_of(triggers_of(planner.schema(), *each), sees_new_rows);
+    return std::ranges::any_of(triggers_of(planner, *each), sees_new_rows);
   };
   if (std::ranges::none_of(table.columns, needs_check)) return;
   if (!has_triggers(&table) && std::ranges::none_of(partitions_of(planner.schema(), table), has_triggers))

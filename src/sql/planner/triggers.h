@@ -16,7 +16,7 @@ std::shared_ptr<const TableTriggers> plan_triggers(const Table& table, std::span
                                                    Planner& planner);
 
 // Whether an UPDATE may change columns that it does not set.
-bool may_change_updated_rows(const Schema& schema, const Table& table);
+bool may_change_updated_rows(const Planner& planner, const Table& table);
 
 // A writer checks domains after the BEFORE triggers. Those must not see, and mend or skip, a value that
 // breaks one, so where there are any it is checked as it is assigned too.

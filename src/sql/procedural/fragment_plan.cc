@@ -78,9 +78,10 @@ class FragmentPlanner final : public Variables {
     made_.is_plain_write =
         dynamic == nullptr && !statement.is<ast::SelectStmt>() && !statement.is<ast::ExplainStmt>();
     columns_ = plan.command->columns();
-    const auto is_input = [&](uint32_t id) { return std::ranges::count(program_.inputs, id) > 0; };
-    made_.is_fetched_on_entry = dynamic == nullptr && fragment_.is_unconditional && !plan.hints.empty() &&
-                                std::ranges::all_of(plan.hinted_parameters, is_input);
+    made_.position = static_cast<int32_t>(&fragment_ - program_.fragments.data());
+    made_.is_unconditional = fragment_.is_unconditional;
+    if (dynamic == nullptr && !plan.hints.empty())
+      made_.keys_known_from = first_to_know(plan.hinted_parameters);
   }
 
   void plan_outputs() {
@@ -134,6 +135,18 @@ class FragmentPlanner final : public Variables {
   }
 
  private:
+  int32_t first_to_know(std::span<const VariableId> variables) const {
+    const auto is_input = [&](VariableId id) { return std::ranges::count(program_.inputs, id) > 0; };
+    const auto is_needed = [&](const Target& target) {
+      return std::ranges::count(variables, target.variable) > 0;
+    };
+    const int32_t earliest = std::ranges::all_of(variables, is_input) ? 0 : fragment_.loop_start;
+    int32_t first = made_.position;
+    while (first > earliest && std::ranges::none_of(program_.fragments[first - 1].targets, is_needed))
+      --first;
+    return first;
+  }
+
   bool try_expression(const ast::Stmt& statement, ParameterTypes parameters) try {
     auto plan = std::make_shared<Plan>();
     session_.set_context_of(*plan);
@@ -398,6 +411,22 @@ bool FragmentPlan::fits(std::span<const Value> variables) const {
   return std::ranges::all_of(assumptions, [&](const Assumption& assumed) {
     return shape_of(variables[assumed.record]) == assumed.shape;
   });
+}
+
+bool FragmentPlan::expect_run() const {
+  if (is_unconditional) return true;
+  const int before = credit.load(std::memory_order_relaxed);
+  if (before > 0) credit.store(before - 1, std::memory_order_relaxed);
+  return before > 0;
+}
+
+bool FragmentPlan::note_run() const {
+  constexpr int earned = 3;
+  constexpr int most_credit = 4 * earned;
+  if (is_unconditional) return true;
+  const int before = credit.load(std::memory_order_relaxed);
+  if (before <= most_credit - earned) credit.store(before + earned, std::memory_order_relaxed);
+  return before > 0;
 }
 
 std::unique_ptr<FragmentPlan> plan_fragment(const StoredFunction& function, const Program& program,

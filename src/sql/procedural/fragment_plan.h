@@ -2,12 +2,14 @@
 // parameters are all the function's variables, so running it copies none of them.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/latch.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/query.h"
 #include "sql/executor/session_state.h"
@@ -48,6 +50,10 @@ struct FragmentPlan {
   };
 
   bool fits(std::span<const Value> variables) const;
+  // Whether its keys are worth fetching before it is sure to run.
+  bool expect_run() const;
+  // Tells whether it was expected.
+  bool note_run() const;
 
   std::shared_ptr<Plan> plan;
   // If it is one expression that reads no table. Then the plan has no command, and is never started.
@@ -62,10 +68,15 @@ struct FragmentPlan {
   std::vector<VariableId> used_variables;
   Dynamic dynamic;
   bool is_plain_write =
-      false;  // An INSERT, UPDATE or DELETE as it is written. INTO takes only one row of it.
-  // The function's arguments alone tell its keys, so they are fetched when the function begins.
-  bool is_fetched_on_entry = false;
+      false;             // An INSERT, UPDATE or DELETE as it is written. INTO takes only one row of it.
+  int32_t position = 0;  // That of its fragment.
+  // If it has hints: the first fragment at whose start the variables that they use have their values.
+  std::optional<int32_t> keys_known_from;
+  bool is_unconditional = false;
   const FragmentPlan* alternative = nullptr;  // For the same fragment, under other assumptions.
+  // The only part that changes. Each run earns a few, and each fetch of its keys ahead of a run costs one.
+  // So a branch that is seldom taken wastes few fetches.
+  alignas(cache_line_bytes) mutable std::atomic<int> credit = 0;
 };
 
 // `variables` are the present values, whose records tell their fields. `dynamic` is null but for EXECUTE.

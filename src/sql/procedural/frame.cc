@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/renamed_labels.h"
@@ -81,11 +82,28 @@ Frame::Frame(std::shared_ptr<FunctionPlans> plans, const Invocation& invocation,
 // As for a pipeline: the misses of all statements overlap, and none happens while a row is locked.
 void Frame::fetch_keys_on_entry() {
   const ObjectId function = parsed_.function.id;
-  has_fetched_keys_ = function != ObjectId{} && std::exchange(session_.fetched_function, {}) == function;
-  if (has_fetched_keys_) return;
-  KeyBatch keys(session_.transaction);
-  has_fetched_keys_ = plans_->add_keys_on_entry(keys, values_);
-  keys.fetch();
+  if (function != ObjectId{} && std::exchange(session_.fetched_function, {}) == function) return;
+  lookahead_.fetch_on_entry(*plans_, values_);
+}
+
+void Frame::begin_round(const Loop& loop, RoundWindow& window, size_t rounds_left,
+                        Lookahead::SetVariables set_variables) {
+  if (const size_t rounds = std::min(window.rounds_to_fetch(), rounds_left); rounds > 0) {
+    window.note_fetch(plans_->is_current(session_) &&
+                      lookahead_.fetch_for_rounds(loop, rounds, *plans_, values_, set_variables));
+  }
+  lookahead_.begin_round(loop, window.is_fetched());
+}
+
+void Frame::foresee(const FragmentPlan& planned, std::span<const Value> row, std::span<Value> variables,
+                    Arena& arena) {
+  for (size_t i = 0; i < planned.targets.size(); ++i) {
+    const FragmentPlan::BoundTarget& target = planned.targets[i];
+    const bool is_harmless =
+        !planned.plan->calls_functions && !planned.outputs[i]->depends_on.is_volatile && !later_schema_;
+    if (!target.field && !target.subscript)
+      variables[target.variable] = is_harmless ? output(planned, row, arena, i) : Value::null();
+  }
 }
 
 bool Frame::has_outdated_row(VariableId id, const Schema& earlier) const {
@@ -326,7 +344,71 @@ std::optional<std::span<const Value>> Frame::fetch_outputs(std::string_view curs
   return outputs;
 }
 
-uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume, bool may_end_transaction) {
+// Holds the next rows of a loop back until the keys of their rounds have been fetched.
+class Frame::RowsAhead {
+ public:
+  RowsAhead(Frame& frame, const Loop& loop, const FragmentPlan& planned, Consumer run_round,
+            bool may_read_ahead)
+      : frame_(frame),
+        loop_(loop),
+        planned_(planned),
+        run_round_(run_round),
+        may_read_ahead_(may_read_ahead) {}
+
+  bool is_empty() const { return rows_.empty(); }  // So it is while a round runs.
+
+  // Both give false once the loop has been left.
+  bool take(std::span<const Value> row) {
+    if (rows_.empty() && !should_read_ahead()) return run(row, /*is_fetched=*/false);
+    const std::span<Value> copy = bytes_.copy(row);
+    for (Value& value : copy) value = value.copy_to(bytes_);
+    rows_.push_back(copy);
+    return (rows_.size() < wanted_ && bytes_.reserved_bytes() < most_bytes) || flush();
+  }
+
+  bool flush() {
+    const std::vector<std::span<const Value>> rows = std::exchange(rows_, {});
+    const Arena bytes = std::exchange(bytes_, {});
+    const auto set_variables = [&](size_t round, std::span<Value> variables, Arena& arena) {
+      frame_.foresee(planned_, rows[round], variables, arena);
+    };
+    const bool is_fetched =
+        rows.size() > 1 && frame_.plans_->is_current(frame_.session_) &&
+        frame_.lookahead_.fetch_for_rounds(loop_, rows.size(), *frame_.plans_, frame_.values_, set_variables);
+    wanted_ = lookahead;
+    return std::ranges::all_of(rows, [&](std::span<const Value> row) { return run(row, is_fetched); });
+  }
+
+ private:
+  static constexpr size_t most_bytes = 64 * KiB;
+
+  // A statement gets its plan only when it first runs, so the answer may change.
+  bool should_read_ahead() {
+    if (!has_keys_ && may_read_ahead_ && std::popcount(rounds_) <= 1)
+      has_keys_ = frame_.plans_->has_keys_of_rounds(loop_);
+    return has_keys_;
+  }
+
+  bool run(std::span<const Value> row, bool is_fetched) {
+    ++rounds_;
+    frame_.lookahead_.begin_round(loop_, is_fetched);
+    return run_round_(row);
+  }
+
+  Frame& frame_;
+  const Loop& loop_;
+  const FragmentPlan& planned_;
+  const Consumer run_round_;
+  const bool may_read_ahead_;
+  bool has_keys_ = false;
+  uint64_t rounds_ = 0;
+  size_t wanted_ = RoundWindow::first_rounds;
+  std::vector<std::span<const Value>> rows_;
+  Arena bytes_;
+};
+
+uint64_t Frame::run_loop(const Loop& loop, const Prepared& prepared, Consumer consume,
+                         bool may_end_transaction) {
   const FragmentPlan& planned = prepared.planned;
   const Retained retained = retain_plans();
   if (planned.query == nullptr || may_end_transaction) {
@@ -337,10 +419,12 @@ uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume, bool may_en
       rows.row(values);
       return true;
     });
+    RowsAhead ahead(*this, loop, planned, consume, /*may_read_ahead=*/!may_end_transaction);
     for (TupleStore::Reader reader(rows); !reader.is_at_end();) {
       reader.read(row.data());
-      if (!consume(row)) break;
+      if (!ahead.take(row)) return rows.size();
     }
+    ahead.flush();
     return rows.size();
   }
   // The query goes on with the values that the variables had when it began.
@@ -355,17 +439,32 @@ uint64_t Frame::run_loop(const Prepared& prepared, Consumer consume, bool may_en
     const StandbySession::SchemaScope schema_of_query(session_.standby.get());
     return consume(row);
   };
-  return run({planned, parameters}, run_body).value_or(0);
+  // A query that locks rows or has effects takes turns with the body. Any other may run ahead, but then its
+  // error waits for the rounds before it, which may leave the loop.
+  const Plan& plan = *planned.plan;
+  const bool is_pure =
+      plan.writes_as.empty() && !plan.calls_functions && !plan.is_volatile && plan.externals.empty();
+  RowsAhead ahead(*this, loop, planned, run_body, is_pure);
+  uint64_t count = 0;
+  std::unique_ptr<SqlError> failure;
+  try {
+    run({planned, parameters}, [&](std::span<const Value> row) {
+      ++count;
+      return ahead.take(row);
+    });
+  } catch (SqlError& error) {
+    if (ahead.is_empty() || is_fault(error)) throw;
+    failure = std::make_unique<SqlError>(std::move(error));
+  }
+  if (ahead.flush() && failure) throw SqlError(std::move(*failure));
+  return count;
 }
 
 std::optional<uint64_t> Frame::run_in(Execution& execution, const Prepared& prepared, Consumer consume) {
   const auto& [planned, parameters] = prepared;
   const Plan& plan = *planned.plan;
-  if (plan.hints.size() > 1 && !(has_fetched_keys_ && planned.is_fetched_on_entry)) {
-    KeyBatch keys(session_.transaction);
-    plan.add_hints_to(keys, parameters);
-    keys.fetch();
-  }
+  lookahead_.before_statement(planned, parameters, plans_->is_current(session_) ? plans_.get() : nullptr,
+                              values_);
   const std::shared_ptr<const Plan> variant =
       plan.variants ? plan.variants->choose(plan, session_, parameters) : nullptr;
   const Plan& chosen = variant ? *variant : plan;

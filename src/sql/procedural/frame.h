@@ -22,6 +22,7 @@
 #include "sql/executor/session_state.h"
 #include "sql/procedural/function_plans.h"
 #include "sql/procedural/kept_labels.h"
+#include "sql/procedural/lookahead.h"
 
 namespace spillway::sql::procedural {
 
@@ -84,12 +85,21 @@ class Frame {
   // These give the number of rows that it has passed on or changed, if it is of a kind that has one.
   std::optional<uint64_t> run(const Prepared& prepared, Consumer consume);
   // For a consumer that runs further statements.
-  uint64_t run_loop(const Prepared& prepared, Consumer consume, bool may_end_transaction);
+  uint64_t run_loop(const Loop& loop, const Prepared& prepared, Consumer consume, bool may_end_transaction);
+  // Before each round of another kind of loop. `set_variables` counts from this round.
+  void begin_round(const Loop& loop, RoundWindow& window, size_t rounds_left,
+                   Lookahead::SetVariables set_variables);
+  void begin_round(const Loop& loop) { lookahead_.begin_round(loop, /*is_fetched=*/false); }
+  // What store() would make of that row, as far as it goes to whole variables and can do no harm.
+  void foresee(const FragmentPlan& planned, std::span<const Value> row, std::span<Value> variables,
+               Arena& arena);
   void open_cursor(std::string_view name, const Prepared& prepared, bool outlasts_transaction);
   // As keep_outputs(), for the next row of a cursor that was opened with that plan.
   std::optional<std::span<const Value>> fetch_outputs(std::string_view cursor, const FragmentPlan& planned);
 
  private:
+  class RowsAhead;
+
   void hold_cursor(std::string_view name, const Prepared& prepared);
   const FragmentPlan& plan(FragmentId fragment, const FragmentPlan::Dynamic* dynamic);
   const Schema& present_schema() const { return later_schema_ ? *later_schema_ : *parsed_.blank.schema; }
@@ -133,7 +143,7 @@ class Frame {
   Retained retained_;
   Execution expressions_;
   EvaluationContext context_;
-  bool has_fetched_keys_ = false;
+  Lookahead lookahead_{session_.transaction};
 };
 
 }  // namespace spillway::sql::procedural

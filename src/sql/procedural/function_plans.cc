@@ -35,24 +35,51 @@ void FunctionPlans::try_add(FragmentId fragment, std::unique_ptr<FragmentPlan>& 
       return;
   }
   plan->alternative = plans_of(fragment);
-  if (plan->is_fetched_on_entry) has_keys_on_entry_ = true;
+  if (plan->keys_known_from == 0) has_keys_on_entry_ = true;
   newest_[static_cast<size_t>(fragment)].store(owned_.emplace_back(std::move(plan)).get(),
                                                std::memory_order_release);
 }
 
 bool FunctionPlans::add_keys_on_entry(KeyBatch& keys, std::span<const Value> variables,
                                       std::span<const VariableId> unknown) const {
-  size_t count = 0;
-  bool has_all = true;
-  for (size_t id = 0; id < newest_.size() && count < lookahead; ++id) {
-    const FragmentPlan* planned = plans_of(static_cast<FragmentId>(id));
-    if (planned == nullptr || !planned->is_fetched_on_entry) continue;
+  const Statements statements = expected_statements({0, INT32_MAX}, {0, 1});
+  add_keys_of(statements, keys, variables);
+  return std::ranges::all_of(statements, [&](const FragmentPlan* planned) {
     const std::vector<uint32_t>& needed = planned->plan->hinted_parameters;
-    has_all &= std::ranges::find_first_of(needed, unknown) == needed.end();
-    planned->plan->add_hints_to(keys, variables);
-    count += planned->plan->hints.size();
+    return std::ranges::find_first_of(needed, unknown) == needed.end();
+  });
+}
+
+FunctionPlans::Statements FunctionPlans::expected_statements(FragmentRange fragments,
+                                                             FragmentRange known_from) const {
+  Statements statements;
+  size_t hints = 0;
+  const auto end = std::min(fragments.end, static_cast<int32_t>(newest_.size()));
+  for (int32_t id = fragments.first; id < end && hints < lookahead; ++id) {
+    const FragmentPlan* planned = plans_of(static_cast<FragmentId>(id));
+    if (planned == nullptr || !planned->keys_known_from || *planned->keys_known_from < known_from.first ||
+        *planned->keys_known_from >= known_from.end || !planned->expect_run())
+      continue;
+    statements.push_back(planned);
+    hints += planned->plan->hints.size();
   }
-  return has_all && count < lookahead;
+  return statements;
+}
+
+bool FunctionPlans::has_keys_of_rounds(const Loop& loop) const {
+  for (int32_t id = loop.body.first; id < loop.body.end; ++id) {
+    const FragmentPlan* planned = plans_of(static_cast<FragmentId>(id));
+    if (planned != nullptr && planned->keys_known_from == loop.body.first) return true;
+  }
+  return false;
+}
+
+void FunctionPlans::add_keys_of(const Statements& statements, KeyBatch& keys,
+                                std::span<const Value> variables) {
+  for (const FragmentPlan* planned : statements) {
+    if (planned->assumptions.empty() || planned->fits(variables))
+      planned->plan->add_hints_to(keys, variables);
+  }
 }
 
 FunctionCache::Key FunctionCache::key_of(const Invocation& invocation) {

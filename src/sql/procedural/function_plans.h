@@ -44,9 +44,15 @@ class FunctionPlans {
   // It leaves the plan with the caller if the fragment has many already.
   void try_add(FragmentId fragment, std::unique_ptr<FragmentPlan>& plan);
   bool has_keys_on_entry() const { return has_keys_on_entry_.load(std::memory_order_relaxed); }
-  // False if it has left some out: they are too many, or need one of the variables that are `unknown`.
+  // False if it has left some out, since they need one of the variables that are `unknown`.
   bool add_keys_on_entry(KeyBatch& keys, std::span<const Value> variables,
                          std::span<const VariableId> unknown = {}) const;
+
+  using Statements = absl::InlinedVector<const FragmentPlan*, 8>;
+  // Those of the fragments that are likely to run, and whose keys become known within `known_from`.
+  Statements expected_statements(FragmentRange fragments, FragmentRange known_from) const;
+  bool has_keys_of_rounds(const Loop& loop) const;  // Any that are known when a round begins.
+  static void add_keys_of(const Statements& statements, KeyBatch& keys, std::span<const Value> variables);
 
  private:
   friend class FunctionCache;

@@ -102,6 +102,7 @@ bool Interpreter::run_round(const Loop& loop, Flow& flow) {
 
 void Interpreter::repeat(const Loop& loop, const Loop::While& control, Flow& flow) {
   while (!control.condition || holds(*control.condition)) {
+    frame_.begin_round(loop);
     if (!run_round(loop, flow)) return;
   }
 }
@@ -117,7 +118,13 @@ void Interpreter::repeat(const Loop& loop, const Loop::Range& range, Flow& flow)
   const int64_t step = range.step ? number(*range.step, "BY value") : 1;
   if (step <= 0) fail(sqlstate::invalid_parameter_value, "BY value of FOR loop must be greater than zero");
   const auto is_within = [&](int64_t counter) { return range.is_reverse ? counter >= to : counter <= to; };
-  for (int64_t counter = from; is_within(counter); counter += range.is_reverse ? -step : step) {
+  const int64_t stride = range.is_reverse ? -step : step;
+  RoundWindow window;
+  for (int64_t counter = from; is_within(counter); counter += stride) {
+    frame_.begin_round(
+        loop, window, (to - counter) / stride + 1, [&](size_t round, std::span<Value> variables, Arena&) {
+          variables[range.counter] = Value::of_integer(counter + static_cast<int64_t>(round) * stride);
+        });
     frame_.lend(range.counter, Value::of_integer(counter));
     if (!run_round(loop, flow)) break;
   }
@@ -134,7 +141,7 @@ void Interpreter::repeat(const Loop& loop, const Source& source, Flow& flow) {
   bool& is_over_write = frame_.session().is_in_loop_over_write;
   const absl::Cleanup leave = [&, outer = is_over_write] { is_over_write = outer; };
   is_over_write |= planned.query == nullptr && !planned.plan->writes_as.empty();
-  const bool has_rows = frame_.run_loop(prepared, run_for, may_end_transaction_) > 0;
+  const bool has_rows = frame_.run_loop(loop, prepared, run_for, may_end_transaction_) > 0;
   if (!has_rows) frame_.store_nulls(planned);
   set_found(has_rows);
 }
@@ -156,6 +163,7 @@ void Interpreter::repeat(const Loop& loop, const Loop::OverCursor& control, Flow
     while (const std::optional<std::span<const Value>> outputs = frame_.fetch_outputs(name, planned)) {
       has_rows = true;
       frame_.store(planned, *outputs);
+      frame_.begin_round(loop);
       if (!run_round(loop, flow)) break;
     }
     return Completion();
@@ -171,7 +179,13 @@ void Interpreter::repeat(const Loop& loop, const Loop::Elements& elements, Flow&
   const Frame::Retained retained = frame_.retain_plans();
   const std::string bytes(value.bytes());
   const Array array(Value::of_bytes(bytes));
+  RoundWindow window;
   for (size_t i = 0; i < array.size(); ++i) {
+    frame_.begin_round(loop, window, array.size() - i,
+                       [&, &planned = planned](size_t round, std::span<Value> variables, Arena& arena) {
+                         const Value later = array[i + round];
+                         frame_.foresee(planned, {&later, 1}, variables, arena);
+                       });
     const Value element = array[i];
     frame_.store(planned, frame_.keep_outputs(planned, {&element, 1}));
     if (!run_round(loop, flow)) break;

@@ -186,7 +186,11 @@ Loop Parser::loop(const std::string& label, std::string_view& title) {
   }
   tokens_.expect("loop");
   const bool may_end_earlier = std::exchange(program_.may_end_transaction, false);
+  made.body.first = static_cast<int32_t>(program_.fragments.size());
+  const int32_t outer_start = std::exchange(loop_start_, made.body.first);
   made.steps = conditional_steps({"end"});
+  loop_start_ = outer_start;
+  made.body.end = static_cast<int32_t>(program_.fragments.size());
   made.may_end_transaction = program_.may_end_transaction;
   program_.may_end_transaction |= may_end_earlier;
   tokens_.expect("end");
@@ -414,6 +418,7 @@ FragmentId Parser::expression(Type type, Stops stops) {
 FragmentId Parser::add(Fragment fragment) {
   fragment.names = names_;
   fragment.is_unconditional = conditions_ == 0;
+  fragment.loop_start = loop_start_;
   program_.fragments.push_back(std::move(fragment));
   return static_cast<FragmentId>(program_.fragments.size() - 1);
 }

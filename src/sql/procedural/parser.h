@@ -101,6 +101,7 @@ class Parser {
   std::vector<Enclosing> enclosing_;
   std::map<VariableId, BoundCursor> bound_cursors_;
   uint32_t labels_ = 0;
+  int32_t loop_start_ = 0;
   size_t conditions_ = 0;  // Those around the statement that is being read.
 };
 

@@ -66,7 +66,14 @@ struct Fragment {
   std::vector<Target> targets = {};
   int32_t names = Name::none;
   bool is_unconditional = false;  // No condition or loop encloses it.
+  int32_t loop_start = 0;         // The first fragment in the body of the innermost loop around it.
   bool is_for_cursor = false;     // So it must be planned as a query, even if it is one expression.
+};
+
+// Fragments are numbered in the order of the text.
+struct FragmentRange {
+  int32_t first = 0;
+  int32_t end = 0;
 };
 
 // A statement as it is written, or EXECUTE.
@@ -135,6 +142,7 @@ struct Loop {
   std::variant<While, Range, Source, Elements, OverCursor> control = {};
   std::vector<FragmentId> arguments = {};  // For a loop over a cursor. They assign to its parameters.
   Steps steps;
+  FragmentRange body = {};
   bool may_end_transaction = false;  // As for a Program.
 };
 

@@ -122,9 +122,9 @@ class SumComparison {
       check_for_interrupts();
       reader.read(key, value, row.data());
       for (size_t position = 0; position < formats_.size(); ++position) {
-        formats_[position].encode(row.data(), key, entry_key);
-        if (!entry_key.empty())
-          tally.sums[position].add(entry_key, index_value(formats_[position].index(), key), seed_);
+        const Bytes entry_value = index_value(formats_[position].index(), key);
+        formats_[position].for_each_key(row.data(), key, entry_key,
+                                        [&] { tally.sums[position].add(entry_key, entry_value, seed_); });
       }
     }
   }

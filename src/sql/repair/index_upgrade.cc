@@ -43,13 +43,18 @@ std::set<ObjectId> withdrawn_indexes_of(const Table& table) {
   return found;
 }
 
+bool has_withheld_column(const Table& table) {
+  return std::ranges::any_of(table.columns, &Column::is_outdated);
+}
+
 // In the order of their urgency.
-enum class Waiting : uint8_t { writers, readers, nobody };
+enum class Waiting : uint8_t { those_refused, searches, nobody };
 
 Waiting who_waits_for(const Table& table) {
   const auto refuses_keys = [](const Index& index) { return !index.is_sound && index.is_unique(); };
+  if (has_withheld_column(table)) return Waiting::those_refused;
   if (withdrawn_indexes_of(table).empty()) return Waiting::nobody;
-  return std::ranges::any_of(table.indexes, refuses_keys) ? Waiting::writers : Waiting::readers;
+  return std::ranges::any_of(table.indexes, refuses_keys) ? Waiting::those_refused : Waiting::searches;
 }
 
 // A table that fails does not hold up the others, since it may wait for an operator. The last failure stays.
@@ -74,6 +79,21 @@ Status rebuild_one_by_one(const RebuildTools& tools, const Table& table) {
   return outcome;
 }
 
+// IU5. One whose expression fails on some row stays as it was, so only a cancellation is a failure.
+Status build_gin_indexes(const RebuildTools& tools, ObjectId id) {
+  const std::shared_ptr<const Table> table = tools.catalog.current()->table(id);
+  if (!table) return {};
+  for (const Index& index : table->indexes) {
+    if (index.is_inverted || !can_be_inverted(*table, index)) continue;
+    Status built = rebuild_indexes(tools, id, {index.id}).status();
+    if (built.ok()) continue;
+    if (io::is_cancelled()) return built;
+    spdlog::warn(R"(GIN index "{}" of table "{}" is not built, and no query uses it until REINDEX: {})",
+                 index.name, full_name(tools.catalog, *table), built.message());
+  }
+  return {};
+}
+
 }  // namespace
 
 Status IndexUpgrade::open() {
@@ -92,7 +112,7 @@ Status IndexUpgrade::store_withdrawal() {
   ASSIGN_OR_RETURN(UpgradeStage stage, read_stage());
   if (std::exchange(stage.is_withdrawal_stored, true)) return {};
   for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
-    if (withdrawn_indexes_of(*table).empty()) continue;
+    if (who_waits_for(*table) == Waiting::nobody) continue;
     const Status stored = run_guarded([&] {
       RepairSession session(tools_, table->id);
       session.store(session.table());
@@ -164,7 +184,8 @@ Status IndexUpgrade::attempt() {
 Status IndexUpgrade::check_tables() {
   ASSIGN_OR_RETURN(const UpgradeStage stage, read_stage());
   if (stage.is_done) return {};
-  Status outcome = replace_names_by_ids(tools_);  // First, since the tables may take hours.
+  Status outcome =
+      stage.has_bound_names ? Status() : bind_names();  // First, since the tables may take hours.
   const std::shared_ptr<const Schema> schema = tools_.catalog.current();
   std::vector<const Table*> tables = schema->tables();
   std::ranges::sort(tables, {},
@@ -174,13 +195,19 @@ Status IndexUpgrade::check_tables() {
       trouble_ = outcome.ok() ? trouble_in_background : outcome.message();
       note_pass();
     }
+    // What it finds is reported below, since it may wait for an operator.
+    if (has_withheld_column(table)) check_rules(table.id, stage).ignore();
     return check_and_mend(table.id);
   });
   note_pass();
   if (outcome.ok()) {
     trouble_ = trouble_in_background;
+    std::ranges::reverse(tables);  // So that `status` names the most urgent of those that fail.
     for_each_table(tables, outcome, [&](const Table& table) { return check_rules(table.id, stage); });
   }
+  if (outcome.ok()) outcome = release_outdated_columns(tools_);
+  if (outcome.ok())
+    for_each_table(tables, outcome, [&](const Table& table) { return build_gin_indexes(tools_, table.id); });
   if (!outcome.ok()) {
     trouble_ = outcome.message();
     return outcome;
@@ -191,6 +218,14 @@ Status IndexUpgrade::check_tables() {
   trouble_.clear();
   spdlog::info("the check after the upgrade has ended");
   return {};
+}
+
+Status IndexUpgrade::bind_names() {
+  RETURN_IF_ERROR(replace_names_by_ids(tools_));
+  const std::lock_guard guard(judging_);
+  ASSIGN_OR_RETURN(UpgradeStage stage, read_stage());
+  stage.has_bound_names = true;
+  return write_stage(stage);
 }
 
 Status IndexUpgrade::check_rules(ObjectId id, const UpgradeStage& stage) {

@@ -9,6 +9,7 @@
 //        was found to disagree. It does not cover an expression that this version may compute otherwise.
 //   IU4. Once the check is recorded as done, this version has read every table and compared every index,
 //        whatever the operator has said.
+//   IU5. Earlier versions only recorded a GIN index. It is built last, and out of use until then.
 #pragma once
 
 #include <set>
@@ -28,7 +29,7 @@ class IndexUpgrade {
   Status open();  // It writes nothing.
   // Returns when all is done, or the task is cancelled.
   void run();
-  // Until run() has tried each table that has an index out of use, or the deadline has come.
+  // Until run() has tried each table with an index or a column out of use, or the deadline has come.
   void await_first_pass(io::Deadline deadline);
   Result<std::string> trust_indexes();  // IU3.
 
@@ -42,6 +43,7 @@ class IndexUpgrade {
   void note_pass();
   Status attempt();
   Status check_tables();
+  Status bind_names();
   Status store_withdrawal();
   Status check_and_mend(ObjectId id);
   Status check_rules(ObjectId id, const UpgradeStage& stage);

@@ -76,7 +76,7 @@ class NameReplacer {
     if (id != find_under("public, " + own_namespace_, type, name)) {
       spdlog::warn(
           R"(a name in the definition of {}.{} means an object in that schema and another in public, )"
-          "so it is still looked up at each use. Define it again with the schema's name",
+          "so its use is an error. Define it again with the schema's name",
           own_namespace_, quote_identifier(holder_));
       return std::nullopt;  // NU2.
     }

@@ -5,6 +5,9 @@
 //        in `public`. The search path under which it was written was never stored.
 //   NU2. A name that means nothing there stays as it is. So does one that means an object in each of the two,
 //        since a wrong guess would, for example, make a default draw its ids from another sequence.
+//        And so does one that has no id to stand for it: a role's, an array type's, or one in an array literal.
+//   NU3. From then on, using a name that has stayed is an error if it means a user's object
+//        (catalog/unbound_names.h).
 #pragma once
 
 #include "sql/repair/rebuild.h"

@@ -77,7 +77,8 @@ void require_consent(const RebuildTools& tools, const Table& table, const Salvag
     return;
   or_fail(refusals.record(tools.engine(), table.tree, salvage));
   fail(sqlstate::object_not_in_prerequisite_state,
-       "table \"{}\" may have lost committed changes in:{}\n{}Nothing was changed. Restore a backup, or "
+       "table \"{}\" may have lost committed changes, or hold damaged values, in:{}\n{}Nothing was changed. "
+       "Restore a backup, or "
        "repeat the command with --accept-loss to keep what was saved of these rows, or with --discard-rows "
        "to delete them",
        full_name(tools.catalog, table), losses,
@@ -194,7 +195,9 @@ Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, con
     const std::string losses = ask_for_consent();
     report = fmt::format(
         R"(Table "{}" has been rewritten, with all its indexes. {}{})", full_name(tools.catalog, old),
-        losses.empty() ? "No row was lost." : "Audit it, since committed changes may be lost in:", losses);
+        losses.empty() ? "No row was lost."
+                       : "Audit it, since committed changes may be lost, or values damaged, in:",
+        losses);
     if (losses.empty()) return session.commit();
 
     doubted_keys = invalidate_foreign_keys(tools, session);  // RB4.

@@ -18,13 +18,19 @@ Repairs::Repairs(const RebuildTools& tools) : tools_(tools) {
   }
 }
 
-Result<std::string> Repairs::release_page(PageId id, Consent consent) {
+Result<std::string> Repairs::release_page(PageId id, Consent consent, bool is_proof_waived) {
   const io::UnitOfWork gives_way;
-  ASSIGN_OR_RETURN(const txn::Release release, txn::release_with_engine(tools_.engine(), id));
+  ASSIGN_OR_RETURN(const txn::Release release,
+                   txn::release_with_engine(tools_.engine(), id, is_proof_waived));
   switch (release.outcome) {
     using enum txn::Release::Outcome;
     case rebuilt:
-      return fmt::format("Page {} has been rebuilt. No row was lost.", id);
+      return fmt::format("Page {} has been rebuilt. It holds no rows.", id);
+    case taken_from_cache:
+      return fmt::format(
+          "Page {} has been taken from a cache as it is. Audit the definitions, the rights and the "
+          "sequences.",
+          id);
     case freed:
       return fmt::format("No tree led to page {}, so it has been freed.", id);
     case discarded:
@@ -45,6 +51,11 @@ Result<std::string> Repairs::replace_tree(TreeId tree, const RepairCommand& comm
   const std::shared_ptr<const Schema> schema = tools_.catalog.current();
   const Table* const table = schema->owner_of(tree);
   if (table == nullptr) {
+    bool has_ids = false;
+    RETURN_IF_ERROR(run_guarded([&] { has_ids = tools_.workspace.transaction_ids().give_up_tree(tree); }));
+    if (has_ids)
+      return std::string(
+          "What has become of some transactions' ids is forgotten. No row of a table was lost.");
     ASSIGN_OR_RETURN(const bool has_outcomes, txn::Outcomes::is_kept_in(tools_.catalog.database(), tree));
     if (!has_outcomes) return give_up_tree_of_feed(tree);
     return error(Code::invalid_argument,

@@ -17,7 +17,7 @@ class Repairs {
 
   // These return a report for the operator. That of the first is empty if the page is one that can only be
   // mended while there is no primary.
-  Result<std::string> release_page(PageId id, Consent consent);
+  Result<std::string> release_page(PageId id, Consent consent, bool is_proof_waived = false);
   Result<std::string> repair_table(std::string_view name, Consent consent);
   Result<std::string> check_rows();  // See row_check.h.
 

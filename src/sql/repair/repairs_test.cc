@@ -1,5 +1,6 @@
 #include "sql/repair/repairs.h"
 
+#include <absl/strings/str_replace.h>
 #include <re2/re2.h>
 
 #include "base/testing/status_matchers.h"
@@ -319,11 +320,103 @@ TEST(NameUpgrade, ANameGetsAnIdOnlyIfItsMeaningIsClear) {
     (*engine).repairs().upgrade().run();
 
     TestSession sql(engine);
-    EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "1");
+    EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "55000");
     sql.must("SET search_path = two, public");
+    EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "55000");
+    EXPECT_EQ(sql("INSERT INTO one.t DEFAULT VALUES RETURNING id"), "1");
+    EXPECT_EQ(sql("SELECT next_id()"), "2");
+    sql.must("ALTER TABLE two.t ALTER id SET DEFAULT next_id('two.numbers')");
     EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "100");
-    EXPECT_EQ(sql("INSERT INTO one.t DEFAULT VALUES RETURNING id"), "2");
-    EXPECT_EQ(sql("SELECT next_id()"), "3");
+  });
+}
+
+// Replaces text in the definitions by other text of the same length, which this version would not store.
+void forge_definitions(TestEngine& engine,
+                       std::span<const std::pair<std::string, std::string>> replacements) {
+  Transaction transaction(*engine.database());
+  ASSERT_OK(transaction.begin());
+  for_each_record(transaction, RecordKind::object, [&](ObjectId id, Bytes record) {
+    ASSERT_OK(transaction.put(first_tree, record_key(RecordKind::object, id),
+                              absl::StrReplaceAll(std::string(record), replacements)));
+  });
+  ASSERT_OK(transaction.commit());
+}
+
+TEST(NameUpgrade, ANameThatGetsNoIdIsNeverLookedUpAgain) {
+  with_engine([](TestEngine& engine) {
+    TestSession(engine).must(R"(
+        CREATE TYPE mood AS ENUM ('glad'); CREATE SCHEMA aside; CREATE TYPE aside.tone AS ENUM ('low');
+        CREATE VIEW listed AS SELECT '{date,int4}'::regtype[]::text AS a;
+        CREATE VIEW of_array AS SELECT 'date[]'::regtype::text AS a;
+        CREATE VIEW elsewhere AS SELECT 'bool'::regtype::text AS a;
+        CREATE VIEW built_in AS SELECT '{int2,int8}'::regtype[]::text AS a, 'mood'::text::regtype::text AS b;
+        CREATE DOMAIN kind AS oid CHECK (VALUE = ANY ('{date,int4}'::regtype[])))");
+    forge_definitions(engine, {{{"{date,", "{mood,"}, {"'date[]'", "'mood[]'"}, {"'bool'", "'tone'"}}});
+    reopen_as_after_an_upgrade(engine, "0.4.0");
+    EXPECT_EQ(TestSession(engine)("TABLE of_array"), "mood[]");
+    (*engine).repairs().upgrade().run();
+
+    TestSession sql(engine);
+    sql.must("SET search_path = public, aside");
+    for (const char* use : {"TABLE listed", "TABLE of_array", "TABLE elsewhere", "SELECT 23::kind"})
+      EXPECT_EQ(sql(use), "55000") << use;
+    EXPECT_EQ(sql("SELECT a || b FROM built_in"), "{smallint,bigint}mood");
+  });
+}
+
+TEST(IndexUpgrade, NoStatementReturnsAGeneratedValueBeforeItHasBeenChecked) {
+  for (const Bytes stage : {"", "0.4.0"}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession(engine).must(R"(
+          CREATE TABLE sound (n int, twice int GENERATED ALWAYS AS (n * 2) STORED); INSERT INTO sound VALUES (1);
+          CREATE TABLE fee (n int, total int GENERATED ALWAYS AS (n * 777) STORED) PARTITION BY LIST (n);
+          CREATE TABLE fee_1 PARTITION OF fee FOR VALUES IN (1); CREATE TABLE fee_2 PARTITION OF fee FOR VALUES IN (2);
+          INSERT INTO fee VALUES (1); CREATE VIEW totals AS SELECT total FROM fee)");
+      forge_definitions(engine, {{{"777", "888"}}});
+      reopen_as_after_an_upgrade(engine, stage);
+      const auto expect_refusals = [&] {
+        for (const char* read :
+             {"SELECT total FROM fee", "TABLE fee_1", "TABLE totals", "SELECT f::text FROM fee f",
+              "DELETE FROM fee RETURNING total", "SELECT n FROM fee WHERE total = 777"})
+          EXPECT_EQ(TestSession(engine)(read), "55000") << read;
+        EXPECT_EQ(TestSession(engine)("SELECT n FROM fee"), "1");
+      };
+      EXPECT_OK((*engine).repairs().upgrade().trust_indexes());
+      expect_refusals();
+      engine.restart();
+      ASSERT_OK((*engine).repairs().upgrade().open());
+      expect_refusals();
+      EXPECT_EQ(TestSession(engine)("SELECT twice FROM sound"), "55000");
+      EXPECT_EQ(TestSession(engine)("ALTER TABLE sound ALTER twice DROP EXPRESSION"), "55000");
+
+      io::TaskGroup checking(engine.environment());
+      checking.spawn([&] { (*engine).repairs().upgrade().run(); }, io::StackSize::large);
+      (*engine).repairs().upgrade().await_first_pass(io::no_deadline);
+      EXPECT_EQ(TestSession(engine)("SELECT twice FROM sound"), "2");
+      EXPECT_EQ(TestSession(engine)("SELECT count(total) FROM fee_2"), "0");
+      expect_refusals();
+      TestSession(engine).must("UPDATE fee SET total = DEFAULT");
+      checking.join();
+      EXPECT_EQ(TestSession(engine)("TABLE totals"), "888");
+    });
+  }
+}
+
+TEST(IndexUpgrade, AnOldGeneratedColumnThatCannotBeJudgedIsWithheldUntilItCan) {
+  with_engine([](TestEngine& engine) {
+    TestSession(engine).must(R"(
+        CREATE FUNCTION twice(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 * 2; END';
+        CREATE TABLE fee (n int, total int GENERATED ALWAYS AS (twice(n)) STORED); INSERT INTO fee VALUES (1);
+        REVOKE ALL ON FUNCTION twice FROM PUBLIC; CREATE ROLE clerk; ALTER TABLE fee OWNER TO clerk)");
+    reopen_as_after_an_upgrade(engine);
+    io::TaskGroup checking(engine.environment());
+    checking.spawn([&] { (*engine).repairs().upgrade().run(); }, io::StackSize::large);
+    ASSERT_OK(io::sleep_for(10s));
+    EXPECT_THAT((*engine).repairs().upgrade().trouble(), HasSubstr("let the table's owner compute it"));
+    EXPECT_EQ(TestSession(engine)("SELECT total FROM fee"), "55000");
+    TestSession(engine).must("GRANT EXECUTE ON FUNCTION twice TO clerk");
+    checking.join();
+    EXPECT_EQ(TestSession(engine)("SELECT total FROM fee"), "2");
   });
 }
 
@@ -368,7 +461,7 @@ TEST(IndexUpgrade, UntilItHasReadATableARepairKeepsNoLongRowWithoutAChecksum) {
   }
 }
 
-TEST(Repairs, NoPageNeedsConsentWhileTheCacheHasASoundCopy) {
+TEST(Repairs, NothingIsLostWhileTheCacheHasASoundCopyThoughItsLeavesNeedConsent) {
   with_engine([](TestEngine& engine) {
     log::InProcessStorage& storage = engine.database().storage();
     storage.spoil_redo([](const page::Record&) { return true; });
@@ -378,8 +471,17 @@ TEST(Repairs, NoPageNeedsConsentWhileTheCacheHasASoundCopy) {
     ASSERT_THAT(storage.quarantined_pages(),
                 testing::IsSupersetOf({PageId{0}, PageId{1}, PageId{2}, PageId{3}}));
 
-    for (int releases = 0; releases < 6 && !storage.quarantined_pages().empty(); ++releases)
-      ASSERT_OK((*engine).repairs().release_page(storage.quarantined_pages().front(), Consent::none));
+    Repairs& repairs = (*engine).repairs();
+    int refusals = 0;
+    for (int releases = 0; releases < 6 && !storage.quarantined_pages().empty(); ++releases) {
+      const PageId page = storage.quarantined_pages().front();
+      const Status release = repairs.release_page(page, Consent::none).status();
+      if (release.ok()) continue;
+      ++refusals;
+      EXPECT_THAT(std::string(release.message()), HasSubstr("Nothing was changed"));
+      ASSERT_OK(repairs.release_page(page, Consent::accept_loss, /*is_proof_waived=*/true));
+    }
+    EXPECT_EQ(refusals, 3);  // The list of trees, the catalog and the table.
     engine.restart();
     EXPECT_EQ(TestSession(engine)("SELECT count(memo) FROM accounts"), "2000");
     expect_all_sound(engine);

@@ -125,13 +125,10 @@ class RowCheck {
       reader.read(cursor.key(), cursor.value(), row.data());
       for (const Index& index : table.indexes) {
         if (index.is_primary()) continue;
-        Lookup& lookup = lookups.emplace_back(&index, "", std::string(cursor.key()));
-        plan_->format_of(table, index).encode(row.data(), lookup.row_key, lookup.entry_key);
-        if (lookup.entry_key.empty()) {
-          lookups.pop_back();
-        } else {
-          transaction_.prefetch(index.tree, lookup.entry_key);
-        }
+        plan_->format_of(table, index).for_each_key(row.data(), cursor.key(), expected_, [&] {
+          lookups.emplace_back(&index, expected_, std::string(cursor.key()));
+          if (lookups.size() <= batch_lookups) transaction_.prefetch(index.tree, expected_);
+        });
       }
       go_past(cursor.key());
       bytes += cursor.value().size();
@@ -159,17 +156,18 @@ class RowCheck {
     }
     const RowReader reader(table);
     std::vector<Value> row(table.columns.size());
-    std::string expected;
     for (const Lookup& lookup : lookups) {
       check_for_interrupts();
       Result<bool> found = view.get(table.tree, lookup.row_key, value_);
       if (found.status().is(Code::corrupt)) continue;  // The check of the table's own tree names that row.
-      expected.clear();
+      bool is_expected = false;
       if (or_fail(std::move(found))) {
         reader.read(lookup.row_key, value_, row.data());
-        plan_->format_of(table, index).encode(row.data(), lookup.row_key, expected);
+        plan_->format_of(table, index).for_each_key(row.data(), lookup.row_key, expected_, [&] {
+          is_expected |= expected_ == lookup.entry_key;
+        });
       }
-      if (expected != lookup.entry_key) note_index(table, index, stray);
+      if (!is_expected) note_index(table, index, stray);
     }
     return lookups.size() == batch_lookups;
   }
@@ -186,6 +184,7 @@ class RowCheck {
   std::string from_;          // Where the next batch begins.
   std::optional<Plan> plan_;  // For the expressions of indexes.
   std::string value_;
+  std::string expected_;
   Findings& findings_;
 };
 

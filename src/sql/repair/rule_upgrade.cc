@@ -35,11 +35,43 @@ void invalidate_check(RepairSession& session, ObjectId table_id, ObjectId check_
   session.store(std::move(table));
 }
 
-std::vector<Violation> scan_old_rows(const RebuildTools& tools, ObjectId table, const UpgradeStage& stage) {
+// RU5.
+void mark_outdated(const RebuildTools& tools, const Table& listed, const std::set<std::string>& names) {
+  const auto is_as_wanted = [&](const Column& column) {
+    return column.is_outdated == names.contains(column.name);
+  };
+  if (std::ranges::all_of(listed.columns, is_as_wanted)) return;
+  RepairSession session(tools, listed.id);
+  Table table = session.table();
+  for (Column& column : table.columns) column.is_outdated = names.contains(column.name);
+  session.store(std::move(table));
+  session.commit();
+}
+
+// RU3.
+bool withholds_column(const Violation& violation, const UpgradeStage& stage) {
+  return violation.generation && (violation.obstacle.empty() || stage.has_old_expressions);
+}
+
+void mark_outdated(const RebuildTools& tools, const Table& table, std::span<const Violation> violations,
+                   const UpgradeStage& stage) {
+  std::set<std::string> names;
+  for (const Violation& violation : violations) {
+    if (withholds_column(violation, stage)) names.insert(table.columns.at(*violation.generation).name);
+  }
+  mark_outdated(tools, table, names);
+}
+
+struct ScannedTable {
+  Table table;
+  std::vector<Violation> violations;
+};
+
+ScannedTable scan_old_rows(const RebuildTools& tools, ObjectId table, const UpgradeStage& stage) {
   RepairSession session(tools, table);
   ChangeFeed rows = or_fail(session.transaction().follow_tree(session.table().tree));
   session.allow_functions(tools);
-  return find_violations(session, rules_in_doubt(session.table(), stage), rows.scan({}));
+  return {session.table(), find_violations(session, rules_in_doubt(session.table(), stage), rows.scan({}))};
 }
 
 std::string describe_violation(const Violation& violation, const Table& table, std::string_view name) {
@@ -60,13 +92,18 @@ Status check_rules_again(const RebuildTools& tools, ObjectId table, const Upgrad
   const std::string name = full_name(tools.catalog, *listed);
   Status outcome;
   const Status checked = run_guarded([&] {
-    for (const Violation& violation : scan_old_rows(tools, table, stage)) {
-      const std::string finding = describe_violation(violation, *listed, name);
+    const auto [scanned, violations] = scan_old_rows(tools, table, stage);
+    mark_outdated(tools, scanned, violations, stage);
+    for (const Violation& violation : violations) {
+      const std::string finding = describe_violation(violation, scanned, name);
       if (violation.check != ObjectId{}) {
         RepairSession session(tools, table);
         invalidate_check(session, table, violation.check);
         session.commit();
         spdlog::warn("{}; the constraint becomes NOT VALID", finding);
+      } else if (!violation.obstacle.empty() && withholds_column(violation, stage)) {
+        outcome = error(Code::invalid_argument, "{}; let the table's owner compute it, or drop the column",
+                        finding);
       } else if (!violation.obstacle.empty()) {
         spdlog::warn("{}", finding);  // RU3.
       } else {
@@ -77,6 +114,18 @@ Status check_rules_again(const RebuildTools& tools, ObjectId table, const Upgrad
   if (checked.ok()) return outcome;
   return error(checked.code(), R"(has yet to check the constraints of an earlier version, in table "{}": {})",
                name, checked.message());
+}
+
+Status release_outdated_columns(const RebuildTools& tools) {
+  return run_guarded([&] {
+    // Each further round needs a table that has meanwhile been made like a marked one.
+    for (bool has_found_any = true; std::exchange(has_found_any, false);) {
+      for (const auto schema = tools.catalog.current(); const Table* table : schema->tables()) {
+        has_found_any |= std::ranges::any_of(table->columns, &Column::is_outdated);
+        mark_outdated(tools, *table, std::set<std::string>());
+      }
+    }
+  });
 }
 
 }  // namespace spillway::sql

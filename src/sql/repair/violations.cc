@@ -20,6 +20,7 @@ struct RowRule {
   std::string description;
   ObjectId check{};
   std::vector<Requirement> requirements;  // Its own, so that a missing privilege hinders no other rule.
+  std::optional<size_t> generation = {};
 };
 
 auto is_not_false(const Expression* condition) {
@@ -71,6 +72,7 @@ std::vector<RowRule> plan_row_rules(const Table& table, const RuleChoice& choice
       return stored_form(field, evaluate(*generation)) == stored_form(field, evaluate.context().row[column]);
     };
     add(is_current, of_column("the generation expression", column));
+    rules.back().generation = column;
   }
   return rules;
 }
@@ -90,8 +92,8 @@ std::optional<Violation> judge_row(const RowRule& rule, const Cursor::Row& store
       throw;
     }
   }
-  return Violation{std::string(stored.key), std::string(stored.value), rule.description, rule.check,
-                   obstacle};
+  return Violation{std::string(stored.key), std::string(stored.value), rule.description, rule.check, obstacle,
+                   rule.generation};
 }
 
 }  // namespace
@@ -134,8 +136,10 @@ std::vector<Violation> find_violations(RepairSession& session, const RuleChoice&
       return false;
     } catch (const SqlError& refusal) {
       if (refusal.state != sqlstate::insufficient_privilege) throw;
-      violations.push_back(
-          {.constraint = rule.description, .check = rule.check, .obstacle = refusal.message});
+      violations.push_back({.constraint = rule.description,
+                            .check = rule.check,
+                            .obstacle = refusal.message,
+                            .generation = rule.generation});
       return true;
     }
   });
@@ -149,8 +153,10 @@ std::vector<Violation> find_violations(RepairSession& session, const RuleChoice&
     } catch (const SqlError& refusal) {
       if (refusal.state != sqlstate::insufficient_privilege) throw;
       for (const RowRule& rule : unbroken)
-        violations.push_back(
-            {.constraint = rule.description, .check = rule.check, .obstacle = refusal.message});
+        violations.push_back({.constraint = rule.description,
+                              .check = rule.check,
+                              .obstacle = refusal.message,
+                              .generation = rule.generation});
       break;
     }
     for (const Cursor::Row& stored : batch) {

@@ -30,6 +30,7 @@ struct Violation {
   ObjectId check{};        // Zero unless it is a CHECK of the table.
   // Why the rule could not be computed, if so. Its function may need a writer's rights or search path.
   std::string obstacle;
+  std::optional<size_t> generation = {};  // The column's position, if the rule is its generation expression.
 };
 
 // For each of those rules that is broken, the first of these rows that breaks it.

@@ -68,7 +68,7 @@ SlotStart create_slot(SessionState& session, std::string_view name, std::string_
   if (!database)
     fail(sqlstate::invalid_catalog_name, R"(database "{}" has been dropped)", session.settings.database());
   // It would not wait for itself, nor would others capture for a publication that it has yet to commit.
-  if (txn::Outbox::has_written(session.transaction))
+  if (txn::Outbox::has_written(session.transaction) || session.block.has_additions())
     fail(sqlstate::active_sql_transaction,
          "cannot create a replication slot in a transaction that has written");
   session.workspace.replication_slots().require_reachable_log();

@@ -35,6 +35,7 @@ void IndexFormat::encode(const Value* row, Bytes row_key, std::string& key) cons
   if (keys_.empty()) [[likely]] {
     for (const IndexColumn& part : index_->columns) append(part, row[part.column]);
   } else {
+    CHECK(!index_->is_inverted);  // I5.
     Arena arena;
     const std::vector<Value> values = values_of(row, arena);
     if (values.empty()) return;
@@ -42,6 +43,32 @@ void IndexFormat::encode(const Value* row, Bytes row_key, std::string& key) cons
   }
   if ((has_null && !index_->equates_nulls) || !index_->is_unique()) key.append(row_key);
   check_key_size(*index_, key);
+}
+
+void IndexFormat::for_each_key(const Value* row, Bytes row_key, std::string& key,
+                               absl::FunctionRef<void()> visit) const {
+  if (!index_->is_inverted) {
+    encode(row, row_key, key);
+    if (!key.empty()) visit();
+    return;
+  }
+  for (const IndexTerm term : terms_of(row)) {
+    encode_term_entry(term, row_key, key);
+    check_key_size(*index_, key);
+    visit();
+  }
+}
+
+IndexTerms IndexFormat::terms_of(const Value* row) const {
+  Arena arena;
+  const std::vector<Value> values = values_of(row, arena);
+  IndexTerms terms;
+  for (size_t part = 0; part < values.size(); ++part) {
+    if (has_terms(*table_, index_->columns[part]))
+      TermFormat(*table_, *index_, part).add_terms_of(values[part], terms);
+  }
+  sort_terms(terms);
+  return terms;
 }
 
 bool IndexFormat::can_conflict(const Value* row) const {
@@ -67,6 +94,7 @@ std::vector<Value> IndexFormat::values_of(const Value* row, Arena& arena) const 
 
 Bytes row_key_in(const Table& table, const Index& index, Bytes entry_key, Bytes entry_value) {
   if (index.is_unique()) return entry_value;
+  if (index.is_inverted) return row_key_after_term(entry_key);
   for (const IndexColumn& column : index.columns) skip_key(key_field(table, column), entry_key);
   return entry_key;
 }

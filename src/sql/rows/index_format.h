@@ -4,12 +4,16 @@
 //   I2. Every other entry's key ends with the row's key, which makes it distinct.
 //   I3. A partial index has entries only for the rows that its predicate holds for.
 //   I4. Its expressions are immutable, so a row gives the same entry to every session and for good.
+//   I5. An inverted index has any number of entries for a row, one for each of its terms.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <string>
 
 #include "sql/catalog/table.h"
 #include "sql/expression/expression.h"
+#include "sql/rows/terms.h"
 #include "sql/types/value.h"
 
 namespace spillway::sql {
@@ -30,8 +34,12 @@ class IndexFormat {
   std::vector<uint16_t> columns() const;
 
   // Replaces the content of `key`, and leaves it empty if the row has no entry. Fails with 54000 if it is too
-  // long for the engine.
+  // long for the engine. Not for an inverted index.
   void encode(const Value* row, Bytes row_key, std::string& key) const;
+  // For any index. It encodes each of the row's entries in turn, into `key`.
+  void for_each_key(const Value* row, Bytes row_key, std::string& key, absl::FunctionRef<void()> visit) const;
+  // For an inverted index. They are ascending.
+  IndexTerms terms_of(const Value* row) const;
   // Whether the row has an entry that can be in the way of another. One with a NULL usually cannot.
   bool can_conflict(const Value* row) const;
   // Of the parts of its key. Empty if it has no entry.

@@ -6,6 +6,7 @@
 //   Integers, boolean, date, time, timestamps, the rank  0x80 + n (or 0x7f - n if negative), then the n
 //   of an enum                                           significant bytes, most significant first
 //   text, varchar, char                                  The bytes, for char without padding, then 00
+//   bit, bit varying                                     As their text
 //   bytea                                                The bytes, with 00 written as 00 01, then 00 00
 //   uuid                                                 16 bytes
 //   numeric                                              The sign (1), which is all of a zero. Then the

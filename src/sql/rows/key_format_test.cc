@@ -65,6 +65,9 @@ const Samples samples[] = {
     {TypeId::inet, {"10.0.0.0/7", "10.1.2.3/8", "10.0.0.0/9", "10.0.0.1", "::", "::1"}},
     {TypeId::cidr, {"0.0.0.0/0", "10/8", "::/0"}},
     {TypeId::pg_lsn, {"0/0", "0/FFFFFFFF", "1/0", "7FFFFFFF/FFFFFFFF"}},
+    {TypeId::bit, {"", "0", "00", "01", "1"}},
+    {TypeId::varbit, {"", "0", "10"}},
+    {TypeId::xid8, {"0", "3", "9223372036854775807"}},
     {TypeId::jsonb,
      {"[]", "null", R"("")", "-1", "1", "1.0", "true", "[[]]", "[null, 2]", "{}", R"({"a": {"": [1]}})"}},
     {TypeId::uuid, {"00000000-0000-0000-0000-000000000000", "ff000000-0000-0000-0000-000000000000"}},
@@ -105,7 +108,7 @@ TEST(KeyFormat, BytesCompareAsValuesDoInBothDirectionsAndNoneIsAPrefix) {
 
 TEST(KeyFormat, EveryTypeThatCanBeAColumnHasSamples) {
   for (const Type type : all_type_ids()) {
-    if (type.is(TypeId::unknown) || type.is(TypeId::json) || type.is(TypeId::record) ||
+    if (type.is(TypeId::unknown) || lacks_equality(type.id) || type.is(TypeId::record) ||
         type.is(TypeId::void_type) || is_object_reference(type))
       continue;
     EXPECT_EQ(std::ranges::count(samples, type, &Samples::type), 1) << to_string(type);

@@ -12,6 +12,7 @@
 //                                                        digits as text
 //   text, varchar, char, bytea, json, jsonb              The size, 7 bits to a byte, then the bytes. A jsonb
 //                                                        is its canonical text
+//   bit, bit varying, jsonpath                           Likewise, as text
 //   Enums; inet, cidr; arrays                            Likewise, with the rank (8) and the label; the
 //                                                        length of the mask (1) and the address; the layout
 //                                                        of array.cc

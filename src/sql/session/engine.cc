@@ -89,13 +89,16 @@ void Engine::load(io::Environment& environment, const EngineOptions& options) {
   repairs_ = std::make_unique<Repairs>(RebuildTools{*catalog_, *workspace_, *sessions_, new_runner});
   or_fail(catalog_->server_defaults().reload(database_));
   workspace_->replication_slots().open(database_);
+  workspace_->transaction_ids().open(database_);
   if (!options.has_witnesses || !environment.credentials().keyring) or_fail(seal().settle({}));
 }
 
 Engine::~Engine() = default;
 
-bool Engine::has_database(std::string_view name) const {
-  return catalog_->as_of(LogPosition{}).schema->find<DatabaseEntry>(cluster_id, name) != nullptr;
+std::optional<uint64_t> Engine::id_of_database(std::string_view name) const {
+  const auto schema = catalog_->as_of(LogPosition{}).schema;
+  const auto* entry = schema->find<DatabaseEntry>(cluster_id, name);
+  return entry == nullptr ? std::nullopt : std::optional<uint64_t>(raw(entry->id));
 }
 
 void Engine::upgrade_roles() const {
@@ -128,6 +131,12 @@ bool Engine::may_begin_with_role_of(const Settings& settings) const {
   const auto shared = catalog_->authorities().get(seal(), seal().version(), user.name, nullptr);
   return shared->authority.may_become(*settings.role());
 }
+
+bool Engine::may_stop(std::string_view role, const User& user) const {
+  return catalog_->authorities().get(seal(), seal().version(), role, nullptr)->authority.may_stop(user);
+}
+
+Stops& Engine::stops() const { return sessions_->stops(); }
 
 void Engine::tend_change_feed() {
   ReplicationSlots& slots = workspace_->replication_slots();
@@ -162,6 +171,13 @@ std::vector<SlotOutlook> Engine::slot_outlooks() const {
 }
 
 Seal& Engine::seal() const { return catalog_->seal(); }
+
+// Until a change is durable, a session may still be shown the schema before it.
+bool Engine::try_to_lease_schema() const {
+  return catalog_->lease().try_to_grant() && catalog_->seal().is_durable(catalog_->latest().position);
+}
+
+void Engine::inherit_schema_lease() const { catalog_->lease().inherit(); }
 
 Revocations& Engine::revocations() const { return catalog_->revocations(); }
 

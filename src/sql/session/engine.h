@@ -32,6 +32,7 @@ class Repairs;
 class Revocations;
 class Seal;
 class Settings;
+class Stops;
 class Workspace;
 struct Role;
 struct User;
@@ -64,9 +65,10 @@ class Engine {
   Status follow_replay() const;
 
   Database& database() const { return database_; }
+  Catalog& catalog() const { return *catalog_; }
   Repairs& repairs() const { return *repairs_; }
-  // Also true of an alias. It goes by the last durable schema.
-  bool has_database(std::string_view name) const;
+  // An alias has an id of its own. It goes by the last durable schema.
+  std::optional<uint64_t> id_of_database(std::string_view name) const;
   // Before a session begins (catalog/role_upgrade.h).
   void upgrade_roles() const;
   // For a role that has logged in.
@@ -74,8 +76,15 @@ class Engine {
   bool may_connect(const User& user, std::string_view database) const;
   // Whether its user may have the role and the session authorization that a login's settings name.
   bool may_begin_with_role_of(const Settings& settings) const;
+  // Whether the role may end that user's sessions.
+  bool may_stop(std::string_view role, const User& user) const;
+  ActivityRegistry& sessions() const { return *sessions_; }
+  Stops& stops() const;
   Seal& seal() const;
   Revocations& revocations() const;
+  // See catalog/schema_lease.h. A lease covers the schema that sessions see from now on.
+  [[nodiscard]] bool try_to_lease_schema() const;
+  void inherit_schema_lease() const;
 
   // The primary runs this in a task, until that is cancelled. It also expires notifications.
   void tend_change_feed();

@@ -79,7 +79,14 @@ bool Pipeline::is_batch_of_writes(bool is_in_block) const {
   return true;
 }
 
-void Pipeline::gather_keys(KeyBatch& keys, const SessionState& session) {
+const Plan* Pipeline::first_locking_plan() const {
+  for (const Call& call : calls_) {
+    if (const Plan& plan = call.statement->plan(); plan.may_lock_rows()) return &plan;
+  }
+  return nullptr;
+}
+
+void Pipeline::gather_keys(size_t position, KeyBatch& keys, const SessionState& session) {
   const TimeContext time = session.time();
   std::optional<io::Deadline> deadline;
   const auto check = [&] {
@@ -90,7 +97,7 @@ void Pipeline::gather_keys(KeyBatch& keys, const SessionState& session) {
   };
   const io::InterruptScope interruptible(check);
   const auto refusal = MemoryRefusal::allowed();
-  for (Call& call : calls_) {
+  for (Call& call : std::span(calls_).subspan(position)) {
     if (!call.statement->plan().has_hints()) continue;
     deadline.reset();
     try {

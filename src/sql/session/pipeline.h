@@ -5,6 +5,8 @@
 //        when its turn comes.
 //   PL3. A parameter is read once, unless the statements before it could change its meaning, as SET TIME ZONE
 //        does, or it takes memory.
+//   PL4. A batch that may have to wait for its admission fetches only after that. Its rows would go stale, and a
+//        thousand such batches would fill the memory.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -22,6 +24,13 @@ class SessionState;
 class Pipeline {
  public:
   static constexpr size_t most_keys = 2 * lookahead;  // That are fetched at once.
+
+  // One that serves only to fetch, for statements that are then run in another way.
+  static Pipeline of_hints() {
+    Pipeline pipeline;
+    pipeline.will_be_run_ = false;
+    return pipeline;
+  }
 
   size_t size() const { return calls_.size(); }
   // In the request that is being added.
@@ -61,7 +70,8 @@ class Pipeline {
     return std::max({size_t{hinted_calls_}, (calls_.size() + 1) / 2, raw_.size() / 4});
   }
   bool is_batch_of_writes(bool is_in_block) const;
-  void gather_keys(KeyBatch& keys, const SessionState& session);
+  const Plan* first_locking_plan() const;  // Null if there is none.
+  void gather_keys(size_t position, KeyBatch& keys, const SessionState& session);
   void add_keys_of(Call& call, KeyBatch& keys, const TimeContext& time, const SessionState& session);
   std::span<const Value> read_parameters(const Call& call, const TimeContext& time, Arena& arena);
 
@@ -72,6 +82,8 @@ class Pipeline {
   uint32_t ended_calls_ = 0;  // These two are of the requests that have ended.
   uint32_t ended_parameters_ = 0;
   bool has_run_record_ = false;
+  bool will_be_run_ = true;
+  bool awaits_admission_ = false;  // PL4.
 };
 
 }  // namespace spillway::sql

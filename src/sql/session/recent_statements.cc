@@ -65,7 +65,8 @@ std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
 }
 
 std::shared_ptr<Statement> RecentStatements::prepare(const StatementDefinition& definition) {
-  std::shared_ptr<Statement> statement = prepare(definition.text, definition.parameter_types);
+  std::shared_ptr<Statement> statement =
+      prepare_with_labels(definition.text, definition.parameter_types, definition.enum_literals);
   require_columns(*statement, definition.columns);
   if (statement->literal_time_ && definition.literal_time) statement->literal_time_ = definition.literal_time;
   return statement;
@@ -98,11 +99,17 @@ const Plan& RecentStatements::plan(std::string_view text) {
 
 std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& statement) {
   const Plan& old = statement.plan();
-  const Schema& schema = *session_.catalog.schema();
-  if (!is_any_renamed(old.enum_literals, schema) || !old.keeps_literals(schema, session_.search_path()))
+  if (old.enum_literals.empty() || !old.keeps_literals(*session_.catalog.schema(), session_.search_path()))
     return prepare(statement.text(), old.declared_parameter_types());
-  const auto own = plan_text(statement.text(), {.types = old.declared_parameter_types(),
-                                                .enum_literals = old.enum_literals});  // N6.
+  return prepare_with_labels(statement.text(), old.declared_parameter_types(), old.enum_literals);
+}
+
+// N6.
+std::shared_ptr<Statement> RecentStatements::prepare_with_labels(std::string_view text,
+                                                                 const std::vector<Type>& parameter_types,
+                                                                 const std::vector<EnumLiteral>& labels) {
+  if (!is_any_renamed(labels, *session_.catalog.schema())) return prepare(text, parameter_types);
+  const auto own = plan_text(text, {.types = parameter_types, .enum_literals = labels});
   auto fresh = std::make_shared<Statement>(own, session_.catalog.position(), session_.activity);
   if (fresh->plan().has_time_literals) fresh->literal_time_ = session_.time().for_literals();
   return fresh;
@@ -122,6 +129,7 @@ const Plan& RecentStatements::current_plan(Statement& statement) {
   absl::erase_if(recent_, [&](const auto& entry) { return entry.second.get() == &statement; });  // N5.
   session_.activity.take_back_query(statement.text());
   statement.plan_ = fresh->plan_;
+  statement.owner_ = fresh->owner_;
   return statement.plan();
 }
 
@@ -176,7 +184,9 @@ const std::shared_ptr<Statement>& RecentStatements::add(std::string_view key, st
 
 const std::shared_ptr<Statement>& RecentStatements::remember(std::string_view key,
                                                              std::shared_ptr<Statement> statement) {
-  if (recent_.size() == max_recent) recent_.clear();
+  const bool is_outdated =
+      !recent_.empty() && recent_.begin()->second->plan().schema != statement->plan().schema;
+  if (is_outdated || recent_.size() == max_recent) recent_.clear();  // N7.
   return recent_[std::string(key)] = std::move(statement);
 }
 

@@ -8,6 +8,8 @@
 //   N5. A statement that was planned again has kept the old types of its parameters, so no Parse is given it.
 //   N6. A label of an enum likewise keeps its value when that is renamed. No other statement is given such a
 //       plan.
+//   N7. All plans that it keeps are for one schema, since each keeps its schema and the tables that have been
+//       dropped since.
 #pragma once
 
 #include <memory>
@@ -55,6 +57,9 @@ class RecentStatements {
   void make_key(std::string_view text, std::span<const Type> parameter_types);
   const std::shared_ptr<Statement>* find(std::string_view key);
   const std::shared_ptr<Statement>* find_own(std::string_view key) const;
+  std::shared_ptr<Statement> prepare_with_labels(std::string_view text,
+                                                 const std::vector<Type>& parameter_types,
+                                                 const std::vector<EnumLiteral>& labels);
   std::shared_ptr<Plan> plan_text(std::string_view text, ParameterTypes parameters);
   const std::shared_ptr<Statement>& add(std::string_view key, std::string_view text,
                                         ParameterTypes parameters);

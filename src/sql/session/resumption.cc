@@ -1,15 +1,21 @@
 #include "sql/session/resumption.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "sql/executor/session_state.h"
+#include "sql/statements/prepare.h"
 
 namespace spillway::sql {
 
 Transaction& Resumption::transaction() const { return session_.state_->transaction; }
 
-bool Resumption::is_pinned() const {
+bool Resumption::is_pinned() const { return session_.has_temporary_tables() || is_pinned_otherwise(); }
+
+bool Resumption::is_pinned_otherwise() const {
   const SessionState& state = *session_.state_;
-  return !state.profiles.present().advisory_locks.empty() || session_.has_temporary_tables() ||
-         state.cursors.has_held() || session_.is_listening() || state.settings.takes_replication_commands();
+  return !state.profiles.present().advisory_locks.empty() || state.cursors.has_held() ||
+         session_.is_listening() || state.settings.takes_replication_commands();
 }
 
 bool Resumption::has_told_of_failure() const {
@@ -21,12 +27,32 @@ TransactionOptions Resumption::modes_to_chain(bool commits) const {
   return session_.state_->block.options_to_chain(commits);
 }
 
+// Temporary sequences are left out. The session that goes on has none, and will use their ids again.
 bool Resumption::update(SequenceValues& values) const {
   const SessionState& state = *session_.state_;
-  if (values.current == state.sequence_values && values.last == state.last_sequence) return false;
-  values.current = state.sequence_values;
-  values.last = state.last_sequence;
+  const std::ranges::subrange current(state.sequence_values.begin(),
+                                      state.sequence_values.lower_bound(temporary_namespace_id));
+  const std::optional<ObjectId> last =
+      state.last_sequence && is_temporary(*state.last_sequence) ? std::nullopt : state.last_sequence;
+  if (std::ranges::equal(values.current, current) && values.last == last) return false;
+  values.current = {current.begin(), current.end()};
+  values.last = last;
   return true;
+}
+
+bool Resumption::is_outdated(const SessionTraces& traces) const {
+  SessionState& state = *session_.state_;
+  return traces.custom_settings.size() != state.settings.custom_count() ||
+         traces.own_passwords.size() != state.rights.own_passwords().size();
+}
+
+SessionTraces Resumption::traces() const {
+  return {session_.state_->settings.custom_names(), session_.state_->rights.own_passwords()};
+}
+
+bool Resumption::can_drop_plans() const {
+  return std::ranges::none_of(session_.state_->prepared_queries,
+                              [](const auto& entry) { return has_resolved_literals(*entry.second); });
 }
 
 // A revocation counts only once the witnesses have it too (SE5 in seal.h).
@@ -40,21 +66,33 @@ const CommitAnswer* Resumption::answer_of_commit() const {
 bool Resumption::is_pinned_after_commit() const {
   const SessionState& state = *session_.state_;
   const ObjectChanges& changes = state.catalog.changes();
+  const auto space = changes.find(temporary_namespace_id);
+  const bool has_temporaries =
+      space == changes.end() ? session_.has_temporary_tables() : space->second != nullptr;
   const Notifier* const notifier = state.block.notifier();
-  return is_pinned() || changes.lower_bound(temporary_namespace_id) != changes.end() ||
+  return has_temporaries || is_pinned_otherwise() ||
          (notifier != nullptr && notifier->has_request_to_listen());
 }
 
-Failure Resumption::restore(const SessionProfile& profile, const SequenceValues& sequences) try {
+Failure Resumption::restore(const SessionProfile& profile, const SequenceValues& sequences,
+                            const SessionTraces& traces) try {
   SessionState& state = *session_.state_;
+  for (const std::string& name : traces.custom_settings) state.settings.declare(name);
   session_.adopt(profile);
-  state.profiles.note_answer();
-  state.sequence_values = sequences.current;
-  state.last_sequence = sequences.last;
+  take_over(state.profiles.shared(), sequences, traces);
   state.activity.show_settings();
   return nullptr;
 } catch (const SqlError& error) {
   return std::make_unique<SqlError>(error);
+}
+
+void Resumption::take_over(ProfileHistory::Pointer profile, const SequenceValues& sequences,
+                           const SessionTraces& traces) {
+  SessionState& state = *session_.state_;
+  state.profiles.begin_with(std::move(profile));
+  state.sequence_values = sequences.current;
+  state.last_sequence = sequences.last;
+  state.rights.own_passwords() = traces.own_passwords;
 }
 
 Failure Resumption::begin_lost_block(const TransactionOptions& modes, bool is_told) try {

@@ -15,7 +15,9 @@
 #include "sql/system/system.h"
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
+#include "txn/api/admission.h"
 #include "txn/api/fetch_queue.h"
+#include "txn/api/outage.h"
 #include "txn/api/receipts.h"
 
 namespace spillway::sql {
@@ -137,7 +139,7 @@ const Plan& Session::plan_to_run(const Portal& portal) {
   return plan_and_lock(*portal.statement_);
 }
 
-Failure Session::query(std::string_view text) {
+Failure Session::query(std::string_view text, size_t first_statement) {
   state_->reset_timer();
   state_->activity.note_pause();
   state_->activity.show_query(text);
@@ -145,7 +147,7 @@ Failure Session::query(std::string_view text) {
   if (!replication_ && state_->settings.takes_replication_commands())
     replication_ = std::make_unique<ReplicationCommands>(*state_);
   Failure failure = guarded([&] {
-    if (!replication_ || !replication_->try_run(text)) simple_query_->run(text);
+    if (!replication_ || !replication_->try_run(text)) simple_query_->run(text, first_statement);
   });
   state_->place_in_message = SessionState::Place::alone;
   state_->activity.set_statement({});
@@ -178,11 +180,13 @@ Failure Session::prepare_with(std::string_view text, bool has_parameter_types,
     const MemoryWaiver waiver(*state_, !has_parameter_types && MemoryWaiver::is_for(text));
     state_->activity.show_query(text);
     state_->begin_statement(text);
-    state_->plan_and_lock([&]() -> const Plan& {
-      statement = make();
-      state_->require_runnable(statement->plan());
-      return statement->plan();
-    });
+    state_->plan_and_lock(
+        [&]() -> const Plan& {
+          statement = make();
+          state_->require_runnable(statement->plan());
+          return statement->plan();
+        },
+        SessionState::Purpose::prepare);
     state_->pause_timer();
     state_->activity.note_pause();
   });
@@ -273,6 +277,10 @@ Failure Session::run(Pipeline& pipeline, size_t position, Portals::Member& membe
     begin_step_of(statement);
     absl::Cleanup note_failure = [&] { state_->note_query_in(statement.plan()); };
     const Plan& plan = plan_and_lock(statement);
+    if (pipeline.awaits_admission_ && plan.may_lock_rows()) [[unlikely]] {
+      pipeline.awaits_admission_ = false;
+      fetch_from(pipeline, position, nullptr);
+    }
 
     const TimeContext time = state_->time();
     charge_fetch_to(plan);
@@ -398,12 +406,22 @@ void Session::preload_for_confirm() const {
 }
 
 bool Session::fetch(Pipeline& pipeline, txn::FetchRequest* request) {
-  if (pipeline.hinted_calls_ == 0 || state_->queue_refusal != SessionState::QueueRefusal::none) return false;
+  if (pipeline.hinted_calls_ == 0 || state_->queue_refusal != SessionState::QueueRefusal::none ||
+      state_->is_behind_refusal) {
+    return false;
+  }
+  const Plan* const locking = pipeline.first_locking_plan();
+  pipeline.awaits_admission_ = pipeline.will_be_run_ && locking != nullptr &&
+                               txn::needs_admission(state_->transaction, raw(locking->fingerprint.id));
+  return !pipeline.awaits_admission_ && fetch_from(pipeline, 0, request);
+}
+
+bool Session::fetch_from(Pipeline& pipeline, size_t position, txn::FetchRequest* request) {
   begin_request();
   const io::Instant began = io::recent_time();
   const PageReads before = PageReads::current();
   KeyBatch keys(state_->transaction, Pipeline::most_keys);
-  pipeline.gather_keys(keys, *state_);
+  pipeline.gather_keys(position, keys, *state_);
   if (request != nullptr && !is_in_transaction() && request->submit(keys.keys())) {
     fetch_submitted_at_ = began;
     cost_of_fetch_.reads = PageReads::current().since(before);
@@ -503,6 +521,11 @@ void Session::note_turn(bool is_refused) {
 // Otherwise a client that retries with "ROLLBACK; BEGIN; ..." would never ask for a turn again, nor get one.
 void Session::note_arrival_within_transaction() {
   if (state_->queue_refusal == SessionState::QueueRefusal::told) note_turn(false);
+}
+
+bool Session::set_behind_refusal(bool is_behind) {
+  state_->is_behind_refusal = !state_->standby && txn::set_behind_refusal(state_->transaction, is_behind);
+  return state_->is_behind_refusal;
 }
 
 void Session::note_arrival() {

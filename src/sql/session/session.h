@@ -90,7 +90,7 @@ class Session {
   ~Session();
 
   // The simple protocol: runs each statement, with describe, rows and complete to the client.
-  [[nodiscard]] Failure query(std::string_view text);
+  [[nodiscard]] Failure query(std::string_view text, size_t first_statement = 0);
 
   // Parameter types that are missing or unknown are inferred.
   [[nodiscard]] Failure prepare(std::string_view text, std::span<const Type> parameter_types,
@@ -182,6 +182,9 @@ class Session {
   // 53000, except statements that only control the transaction or the session. After a lone BEGIN, what comes next does.
   void note_turn(bool is_refused);
   void note_arrival_within_transaction();
+  // Whether its requests were sent before the client heard of a refusal. If storage is away, they then get no
+  // patience of their own (W5). Returns false if it is not.
+  bool set_behind_refusal(bool is_behind);
   // The client has sent nothing more, so a cancel request that comes now is not meant for its next message.
   void end_request() { is_amid_request_ = false; }
   // Cancels the running statement, and fails every later one.
@@ -195,6 +198,8 @@ class Session {
   // Frees the buffers that would make its next transaction cheaper.
   void release_buffers();
   Activity& activity();
+  // For a session that the server runs itself, which may add to the transaction what no statement can.
+  SessionState& state() { return *state_; }
   // Also true outside BEGIN, between a statement and its sync().
   bool is_in_transaction() const;
   // Whether prepare() has begun the transaction, and nothing else has happened in it.
@@ -221,6 +226,7 @@ class Session {
   void begin_step_of(const Statement& statement);
   void note_answer();
   Failure refuse(Status reason);
+  bool fetch_from(Pipeline& pipeline, size_t position, txn::FetchRequest* request);
   void charge_fetch_to(const Plan& plan);
   const Plan& plan_and_lock(Statement& statement);
   const Plan& plan_to_run(const Portal& portal);

@@ -298,6 +298,40 @@ TEST(PlanCache, APreparedStatementFollowsTheSchemaButNeverChangesItsResultType) 
   });
 }
 
+TEST(PlanCache, ASessionDoesNotKeepTheSchemaOfEachStatementThatItHasRepeatedOrPrepared) {
+  with_engine([](TestEngine& engine) {
+    TestSession pooled(engine);
+    std::vector<std::weak_ptr<const Schema>> schemas;
+    for (int tenant = 0; tenant < 20; ++tenant) {
+      TestSession(engine).must(fmt::format("CREATE TABLE t{} (n int)", tenant));
+      schemas.push_back((*engine).catalog().current());
+      for (int repeat = 0; repeat < 2; ++repeat) pooled.must(fmt::format("TABLE t{}", tenant));
+      pooled.must(fmt::format("PREPARE p{0} AS SELECT $1 + count(n) FROM t{0}", tenant));
+    }
+    EXPECT_GE(std::ranges::count_if(schemas, &std::weak_ptr<const Schema>::expired), 18);
+    pooled.must("ALTER TABLE t1 DROP n");
+    EXPECT_EQ(pooled("EXECUTE p0(7)"), "7");
+    EXPECT_EQ(pooled("EXECUTE p1(7)"), "42703");
+    EXPECT_EQ(pooled("PREPARE p2 AS SELECT"), "42P05");
+  });
+}
+
+TEST(PlanCache, APreparedStatementWithALabelLetsGoOfItsDroppedTable) {
+  with_engine([](TestEngine& engine) {
+    TestSession sql(engine);
+    sql.must("CREATE TYPE state AS ENUM ('new'); CREATE TABLE job (s state)");
+    sql.must("PREPARE p AS SELECT count(*) FROM job WHERE s = 'new'");
+    const std::weak_ptr<const Schema> old = (*engine).catalog().current();
+    sql.must("DROP TABLE job; DROP TYPE state");
+    sql.must("PREPARE other AS SELECT");
+    EXPECT_EQ(sql("EXECUTE p"), "42P01");
+    sql.must("CREATE TYPE state AS ENUM ('first', 'new'); CREATE TABLE job AS SELECT 'new'::state s");
+    sql.must("SELECT 1");
+    EXPECT_TRUE(old.expired());
+    EXPECT_EQ(sql("EXECUTE p"), "1");
+  });
+}
+
 TEST(PlanCache, SessionsShareAPlanUnlessTheirSearchPathsDiffer) {
   with_numbers([](TestSession& sql, TestSession& other) {
     EXPECT_EQ(&sql.prepare("SELECT n FROM t")->plan(), &other.prepare("SELECT n FROM t")->plan());

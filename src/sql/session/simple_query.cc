@@ -18,19 +18,20 @@ constexpr size_t max_normalized_bytes = 32 * KiB;
 
 }  // namespace
 
-void SimpleQuery::run(std::string_view text) {
+void SimpleQuery::run(std::string_view text, size_t first_statement) {
   session_.start_timer();
   split_and_check(text);
+  if (first_statement > 0 && first_statement >= pieces_.size()) unsupported("resuming another query");
   if (pieces_.size() <= 1) return run_statement(text, 0);
 
   session_.pause_timer();
-  for (size_t i = 0; i < pieces_.size(); ++i) {
+  for (size_t i = first_statement; i < pieces_.size(); ++i) {
     const std::string_view piece = pieces_[i];
     if (i > 0 && i % statements_ahead == 0) {
       prefetch_if_cached(std::span(pieces_).subspan(i, std::min(statements_ahead, pieces_.size() - i)));
     }
     try {
-      run_statement(piece, i);
+      run_statement(piece, i, i == first_statement);
     } catch (SqlError& error) {
       if (error.position > 0) {
         error.position += static_cast<int>(character_count({text.data(), piece.data()}));
@@ -93,12 +94,13 @@ bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
   return true;
 }
 
-void SimpleQuery::run_statement(std::string_view text, size_t index) {
+void SimpleQuery::run_statement(std::string_view text, size_t index, bool is_first) {
   const MemoryWaiver waiver(session_, MemoryWaiver::is_for(text));
   session_.activity.set_statement(text);
-  session_.begin_statement(text, index == 0 ? SessionState::Message::next : SessionState::Message::same);
+  session_.begin_statement(text, is_first ? SessionState::Message::next : SessionState::Message::same);
   const bool is_last = index + 1 >= pieces_.size();
   session_.place_in_message = is_last ? SessionState::Place::last_of_query : SessionState::Place::amid_query;
+  session_.index_in_query = static_cast<uint32_t>(index);
   if (pieces_.size() > 1) session_.block.make_implicit_block();
   const Plan& plan = session_.plan_and_lock([&]() -> const Plan& { return plan_with_literals(text); });
 

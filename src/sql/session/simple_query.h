@@ -20,7 +20,7 @@ class SimpleQuery {
   SimpleQuery(SessionState& session, RecentStatements& statements)
       : session_(session), statements_(statements), run_(session) {}
 
-  void run(std::string_view text);
+  void run(std::string_view text, size_t first_statement = 0);
 
  private:
   enum class IfMissing : uint8_t { plan, give_up };
@@ -28,7 +28,7 @@ class SimpleQuery {
   void split_and_check(std::string_view text);
   void split(std::string_view text);
   bool prefetch_if_cached(std::span<const std::string_view> pieces);
-  void run_statement(std::string_view text, size_t index);
+  void run_statement(std::string_view text, size_t index, bool is_first = true);
   const Plan& plan_with_literals(std::string_view text);
   const Plan* find_plan(std::string_view text, IfMissing if_missing);
   void bind_literals(const Plan& plan);

@@ -20,11 +20,23 @@ class Statement : public std::enable_shared_from_this<Statement> {
  public:
   static constexpr size_t max_waived_text_bytes = 1024;
 
+  // All of it that does not belong to its session.
+  struct Image {
+    std::shared_ptr<const Plan> plan;
+    LogPosition schema_position{};
+    std::optional<LiteralTime> literal_time;
+  };
+
   // The activity is that of its session, to which it lends its text.
   Statement(const std::shared_ptr<const Plan>& plan, LogPosition schema_position, Activity& activity)
-      : plan_(std::make_shared<std::shared_ptr<const Plan>>(plan), plan.get()),
-        schema_position_(schema_position),
-        activity_(activity) {}
+      : schema_position_(schema_position), activity_(activity) {
+    const auto owner = std::make_shared<std::shared_ptr<const Plan>>(plan);
+    plan_ = {owner, plan.get()};
+    owner_ = owner.get();
+  }
+  Statement(const Image& image, Activity& activity) : Statement(image.plan, image.schema_position, activity) {
+    literal_time_ = image.literal_time;
+  }
   Statement(const Statement&) = default;
   Statement& operator=(const Statement&) = delete;
   ~Statement() { activity_.take_back_query(text()); }
@@ -39,6 +51,7 @@ class Statement : public std::enable_shared_from_this<Statement> {
   LogPosition schema_position() const { return schema_position_; }
   // Nothing unless the plan has such literals.
   const std::optional<LiteralTime>& literal_time() const { return literal_time_; }
+  Image image() const { return {*owner_, schema_position_, literal_time_}; }
   // For the session's profile.
   std::shared_ptr<const StatementDefinition> definition() const {
     if (plan_->definition && !literal_time_) return plan_->definition;
@@ -58,6 +71,7 @@ class Statement : public std::enable_shared_from_this<Statement> {
   LogPosition schema_position_;
   Activity& activity_;
   std::optional<LiteralTime> literal_time_;
+  const std::shared_ptr<const Plan>* owner_;  // What plan_ counts the references to.
 };
 
 }  // namespace spillway::sql

@@ -172,6 +172,10 @@ std::string plan_cache_mode(const Parameter& parameter, std::string_view value) 
   return one_of(parameter, value, {"auto", "force_generic_plan", "force_custom_plan"});
 }
 
+std::string replication_role(const Parameter& parameter, std::string_view value) {
+  return one_of(parameter, value, {"origin", "replica", "local"});
+}
+
 // Those in which messages, numbers and the names of months are as in the C locale.
 std::string plain_locale(const Parameter& parameter, std::string_view value) {
   const std::string name = lower_case(value.substr(0, value.find('.')));
@@ -248,6 +252,10 @@ constexpr Parameter amount(std::string_view name, std::string_view usual, double
 constexpr Parameter parameters[] = {
     {.name = "application_name", .default_value = "", .canonical = label, .reported = true},
     {.name = "array_nulls", .default_value = "on", .canonical = fixed_boolean},
+    // Nothing is ever vacuumed, but job queues read these three.
+    {.name = "autovacuum_naptime", .default_value = "1min"},
+    {.name = "autovacuum_vacuum_scale_factor", .default_value = "0.2"},
+    {.name = "autovacuum_vacuum_threshold", .default_value = "50"},
     {.name = "backslash_quote", .default_value = "safe_encoding", .canonical = fixed_word},
     {.name = "block_size", .default_value = "16384"},
     {.name = "bytea_output", .default_value = "hex", .canonical = fixed_word},
@@ -380,7 +388,13 @@ constexpr Parameter parameters[] = {
     {.name = "server_version", .default_value = "15.0 (Spillway)", .reported = true},
     {.name = "server_version_num", .default_value = "150000"},
     {.name = "session_authorization", .default_value = "", .canonical = name_of_role, .reported = true},
-    {.name = "session_replication_role", .default_value = "origin", .canonical = fixed_word},
+    {.name = "session_replication_role",
+     .default_value = "origin",
+     .canonical = replication_role,
+     .is_privileged = true},
+    // It lets the busiest row take many times the payments that are sent statement by statement. It is off since
+    // it changes what a lock means, and costs such an update a second pass (journal/shared-additions.md).
+    flag("spillway.shared_additions", "off"),
     {.name = "standard_conforming_strings",
      .default_value = "on",
      .canonical = fixed_boolean,
@@ -445,7 +459,8 @@ bool is_custom_name(std::string_view name) {
     return absl::ascii_isalnum(c) || c == '_' || c == '$' || c == '.' || !absl::ascii_isascii(c);
   };
   return name.find('.') != std::string_view::npos && name.size() <= 4 * max_name_bytes &&
-         name.front() != '.' && name.back() != '.' && std::ranges::all_of(name, is_part);
+         name.front() != '.' && name.back() != '.' && std::ranges::all_of(name, is_part) &&
+         find_parameter(name) == nullptr;
 }
 
 Parameter custom_parameter(std::string_view name) {

@@ -114,6 +114,11 @@ void Settings::set_initial(std::string_view name, std::string_view value) {
   refresh();
 }
 
+void Settings::set_fact(std::string_view name, std::string_view value) {
+  const Parameter& parameter = parameter_named(name);
+  if (latest(initial_, parameter) != value) initial_.push_back({&parameter, std::string(value)});
+}
+
 SettingDefault Settings::checked_default(std::string_view name, std::optional<std::string_view> value) const {
   const std::string lowered = absl::AsciiStrToLower(std::string(name));
   const Parameter parameter = is_custom_name(name) ? custom_parameter(lowered) : parameter_named(name);
@@ -224,6 +229,29 @@ void Settings::restore(const SettingDefaults& committed) {
   refresh();
 }
 
+std::vector<std::string> Settings::custom_names() const {
+  std::vector<std::string> names;
+  names.reserve(custom_.size());
+  for (const auto& custom : custom_) names.push_back(custom->name);
+  return names;
+}
+
+void Settings::describe(absl::FunctionRef<void(std::string_view)> put) const {
+  CHECK(changes_.empty() && !definer_);
+  put(user_.name);
+  put(database_);
+  put(fmt::format("{} {} {} {} {} {}", static_cast<int>(user_.access), user_.is_superuser,
+                  user_.connection_limit, static_cast<size_t>(user_.password), is_in_hot_standby_,
+                  takes_replication_commands_));
+  for (const Assignments* list : {&server_, &initial_, &committed_}) {
+    for (const Assignment& one : *list) {
+      put(one.parameter->name);
+      put(one.value);
+    }
+    put("");
+  }
+}
+
 void Settings::refresh() {
   const auto value = [&](std::string_view name) { return value_of(parameter_named(name)); };
   limits_.timeout = duration_setting(value("statement_timeout"));
@@ -232,6 +260,7 @@ void Settings::refresh() {
   idle_in_transaction_timeout_ = duration_setting(value("idle_in_transaction_session_timeout"));
   idle_session_timeout_ = duration_setting(value("idle_session_timeout"));
   queue_timeout_ = duration_setting(value("queue_timeout"));
+  shares_additions_ = value("spillway.shared_additions") == "on";
   work_memory_bytes_ = memory_setting(value("work_mem"));
   slow_statement_time_ = duration_setting(value("log_min_duration_statement"));
   if (slow_statement_time_.count() < 0) slow_statement_time_ = std::chrono::nanoseconds::max();

@@ -4,6 +4,8 @@
 //   G3. Reading a typed value, and ending a transaction that changed nothing, cost next to nothing.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
@@ -69,6 +71,7 @@ class Settings {
   std::chrono::milliseconds idle_in_transaction_timeout() const { return idle_in_transaction_timeout_; }
   std::chrono::milliseconds idle_session_timeout() const { return idle_session_timeout_; }
   std::chrono::milliseconds queue_timeout() const { return queue_timeout_; }
+  bool shares_additions() const { return shares_additions_; }
   size_t work_memory_bytes() const { return work_memory_bytes_; }
   std::chrono::nanoseconds slow_statement_time() const { return slow_statement_time_; }
   const TimeZone& time_zone() const { return time_zone_; }
@@ -85,9 +88,7 @@ class Settings {
   // From the startup message.
   void set_initial(std::string_view name, std::string_view value);
   // For a parameter that cannot be changed, and is not the same in every session.
-  void set_fact(std::string_view name, std::string_view value) {
-    initial_.push_back({&parameter_named(name), std::string(value)});
-  }
+  void set_fact(std::string_view name, std::string_view value);
   // From now on every transaction is read-only.
   void enter_hot_standby();
   // As this user may store it as a default.
@@ -108,6 +109,12 @@ class Settings {
   // each value was checked when it was set.
   SettingDefaults committed() const;
   void restore(const SettingDefaults& committed);
+  // The application's own parameters exist for good, even if they were reset or set only for one transaction.
+  size_t custom_count() const { return custom_.size(); }
+  std::vector<std::string> custom_names() const;
+  void declare(std::string_view custom_name) { parameter_to_set(custom_name); }
+  // Between transactions. Two that give the same parts, and have the same custom names, are alike in all.
+  void describe(absl::FunctionRef<void(std::string_view)> put) const;
 
   // Null if there is none. One of the application's exists once the session has given it a value.
   const Parameter* find(std::string_view name) const;
@@ -152,6 +159,7 @@ class Settings {
   uint64_t role_version_ = 0;
 
   StatementLimits limits_;
+  bool shares_additions_ = false;
   std::chrono::milliseconds idle_blocker_timeout_{0};
   std::chrono::milliseconds idle_in_transaction_timeout_{0};
   std::chrono::milliseconds idle_session_timeout_{0};

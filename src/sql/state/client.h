@@ -64,7 +64,8 @@ struct Completion {
 struct CommitAnswer {
   std::optional<Completion> completion = {};
   bool ends_request = false;
-  bool chains = false;  // Another block is open afterwards.
+  bool chains = false;           // Another block is open afterwards.
+  uint32_t statements_done = 0;  // Of a simple query, if more of them follow.
 };
 
 inline SqlError lost_transaction_error() {

@@ -18,6 +18,7 @@
 #include "spillway/locks.h"
 #include "sql/settings/settings.h"
 #include "sql/state/client.h"
+#include "sql/types/enumeration.h"
 #include "sql/types/persistent_map.h"
 #include "sql/types/time_zone.h"
 
@@ -29,6 +30,7 @@ struct StatementDefinition {
   std::vector<Type> parameter_types;
   ResultColumns columns;
   std::optional<LiteralTime> literal_time = {};  // For literals such as 'today'.
+  std::vector<EnumLiteral> enum_literals = {};   // Their labels may be renamed later.
 };
 
 // Each change of a PersistentMap copies the keys on its path, and a client's name may be as long as a message.
@@ -68,6 +70,10 @@ class ProfileHistory {
   const SessionProfile& answered() const { return *answered_; }
   const Pointer& shared() const { return present_; }
 
+  void begin_with(Pointer profile) {
+    present_ = std::move(profile);
+    note_answer();
+  }
   // `edit` is given a copy of the present one, which then takes its place.
   void change(auto&& edit) {
     auto next = std::make_shared<SessionProfile>(*present_);

@@ -19,9 +19,10 @@ void require_same_columns(const Plan& plan, const StatementDefinition& definitio
 
 struct PreparedQuery {
   const Plan& current_plan(SessionState& session) {
-    if (session.is_current(*plan)) return *plan;
-    ParameterTypes parameters{.types = plan->declared_parameter_types()};
-    const bool keeps_literals = plan->keeps_literals(*session.catalog.schema(), session.search_path());
+    if (plan && session.is_current(*plan)) return *plan;
+    ParameterTypes parameters{.types = definition->parameter_types};
+    const bool keeps_literals =
+        plan && plan->keeps_literals(*session.catalog.schema(), session.search_path());
     if (keeps_literals) parameters.enum_literals = plan->enum_literals;
     std::shared_ptr<const Plan> fresh = make_plan(session, tree, statement, parameters);
     require_same_columns(*fresh, *definition);
@@ -33,13 +34,32 @@ struct PreparedQuery {
   std::shared_ptr<const StatementDefinition> definition;
   std::shared_ptr<const ParseTree> tree;
   const ast::Stmt* statement;
-  std::shared_ptr<const Plan> plan;
+  std::shared_ptr<const Plan> plan;  // Null once one of its tables has been dropped.
   LiteralTime literal_time;
 };
+
+bool has_resolved_literals(const PreparedQuery& query) {
+  return !query.plan || !query.plan->enum_literals.empty() || query.plan->has_time_literals;
+}
 
 namespace {
 
 constexpr size_t max_prepared_queries = 10'000;
+
+// Each plan keeps its schema, with all tables that have been dropped since. So thousands that were made between
+// changes of the schema would fill the memory. prepared_query() makes them again, but with the literals of the
+// PREPARE. So a plan that has some stays until a table of it is gone, after which they are read anew.
+void forget_outdated_plans(SessionState& session) {
+  const Schema& schema = *session.catalog.schema();
+  const auto is_gone = [&](ObjectId id) { return schema.object(id) == nullptr; };
+  std::erase_if(session.prepared_queries, [&](const auto& entry) {
+    PreparedQuery& query = *entry.second;
+    if (!query.plan || query.plan->schema->version() == schema.version()) return false;
+    if (!has_resolved_literals(query)) return true;
+    if (std::ranges::any_of(query.plan->relations(), is_gone)) query.plan.reset();
+    return false;
+  });
+}
 
 class ExecutePrepared final : public Command {
  public:
@@ -64,7 +84,7 @@ class ExecutePrepared final : public Command {
   const std::vector<const Expression*> arguments_;
 };
 
-// The session has no plan for it yet if a refusal has brought it back.
+// The session has no plan for it yet if a refusal has brought it back, or if that was outdated.
 const std::shared_ptr<PreparedQuery>& prepared_query(SessionState& session, std::string_view name) {
   const auto* const found = session.profiles.present().prepared.find(name);
   if (found == nullptr)
@@ -74,10 +94,12 @@ const std::shared_ptr<PreparedQuery>& prepared_query(SessionState& session, std:
   if (known != session.prepared_queries.end() && known->second->definition == definition)
     return known->second;
 
+  forget_outdated_plans(session);
   const auto tree = std::make_shared<const ParseTree>(definition->text);
   const ast::Stmt* const statement = tree->statements().front().as<ast::PrepareStmt>()->statement;
   const std::shared_ptr<const Plan> plan =
-      make_plan(session, tree, statement, {.types = definition->parameter_types});
+      make_plan(session, tree, statement,
+                {.types = definition->parameter_types, .enum_literals = definition->enum_literals});
   require_same_columns(*plan, *definition);
   return session.prepared_queries[std::string(name)] = std::make_shared<PreparedQuery>(
              PreparedQuery{definition, tree, statement, plan, *definition->literal_time});
@@ -104,9 +126,11 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
     const std::shared_ptr<const ParseTree>& tree = execution.plan().parse_tree;
     const std::shared_ptr<const Plan> plan = make_plan(session, tree, statement.statement, parameters);
     const LiteralTime time = session.time().for_literals();
-    const auto definition = std::make_shared<const StatementDefinition>(StatementDefinition{
-        execution.plan().text, plan->declared_parameter_types(), plan->command->columns(), time});
+    const auto definition = std::make_shared<const StatementDefinition>(
+        StatementDefinition{execution.plan().text, plan->declared_parameter_types(), plan->command->columns(),
+                            time, plan->enum_literals});
     const std::string name(statement.name);
+    forget_outdated_plans(session);
     session.prepared_queries[name] =
         std::make_shared<PreparedQuery>(PreparedQuery{definition, tree, statement.statement, plan, time});
     session.profiles.change([&](SessionProfile& next) { next.prepared.set(SharedName(name), definition); });
@@ -117,7 +141,8 @@ std::unique_ptr<Command> plan_execute(const ast::ExecuteStmt& statement, Planner
                                       SessionState& session) {
   planner.plan().is_reusable = false;
   const std::shared_ptr<PreparedQuery> query = prepared_query(session, statement.name);
-  const std::vector<Type>& types = query->plan->parameter_types;
+  const std::vector<Type>& types =
+      (query->plan ? *query->plan : query->current_plan(session)).parameter_types;
   if (statement.arguments.size() != types.size())
     fail(sqlstate::syntax_error, R"(wrong number of parameters for prepared statement "{}")", statement.name);
   const Names none;

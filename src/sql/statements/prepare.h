@@ -14,4 +14,8 @@ std::unique_ptr<Command> plan_execute(const ast::ExecuteStmt& statement, Planner
 // A statement of either kind, or all if the name is empty. False if no statement has the name.
 bool deallocate(SessionState& session, std::string_view name);
 
+struct PreparedQuery;
+// Whether its plan has labels of an enum or times, which its text may no longer mean.
+bool has_resolved_literals(const PreparedQuery& query);
+
 }  // namespace spillway::sql

@@ -14,8 +14,10 @@
 #include "sql/executor/action.h"
 #include "sql/executor/operation_list.h"
 #include "sql/executor/workspace.h"
+#include "sql/executor/writes/keyed_modification.h"
 #include "sql/planner/variables.h"
 #include "sql/planner/with.h"
+#include "sql/replication/subscription_commands.h"
 #include "sql/statements/calls.h"
 #include "sql/statements/cursors.h"
 #include "sql/statements/defaults.h"
@@ -85,6 +87,9 @@ class StatementPlanner {
                       : node.action == drop ? "DROP PUBLICATION"
                                             : "ALTER PUBLICATION";
     return ddl(tag, change_publication, node);
+  }
+  CommandPointer operator()(const ast::SubscriptionStmt& node) {
+    return ddl(tag_of(node), change_subscription, node);
   }
   CommandPointer operator()(const ast::ReplicaIdentityStmt& node) {
     return ddl("ALTER TABLE", set_replica_identity, node);
@@ -305,6 +310,7 @@ struct PlanSource {
     if (statement != nullptr && is_fully_bound(*statement))
       plan.name_lookups = planner.binder().name_lookups();
     plan.operations = OperationList::of(plan);
+    plan.keyed_change = keyed_change_of(plan);
     if (planner.binder().looks_up_objects()) planner.note_catalog_read();
     plan.has_time_literals = planner.binder().has_time_literals();
     forget_uncommitted_labels(plan, session);

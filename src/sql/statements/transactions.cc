@@ -66,8 +66,8 @@ class EndTransaction final : public Command {
     if (commits_ && !block.has_failed()) {
       const Completion completion{"COMMIT"};
       const Place place = session.place_in_message;
-      place == Place::amid_query ? block.commit()
-                                 : block.commit({completion, place == Place::last_of_query, chains_});
+      block.commit({completion, place == Place::last_of_query, chains_,
+                    place == Place::amid_query ? session.index_in_query + 1 : 0});
       return completion;
     }
     const bool must_say_so = commits_ && block.has_lost_savepoints();

@@ -26,15 +26,26 @@ struct KnownFunction {
 
 // The functions that read types have PostgreSQL's numbers. All others are numbered as they come.
 constexpr auto known_functions = std::to_array<KnownFunction>({
-    {34, "namein"},           {38, "int2in"},           {40, "int2vectorin"},   {42, "int4in"},
-    {44, "regprocin"},        {46, "textin"},           {54, "oidvectorin"},    {214, "float8in"},
-    {460, "int8in"},          {750, "array_in"},        {1044, "bpcharin"},     {1046, "varcharin"},
-    {1084, "date_in"},        {1150, "timestamptz_in"}, {1160, "interval_in"},  {1242, "boolin"},
-    {1244, "byteain"},        {1245, "charin"},         {1312, "timestamp_in"}, {1701, "numeric_in"},
-    {1798, "oidin"},          {2218, "regclassin"},     {2220, "regtypein"},    {2290, "record_in"},
-    {2952, "uuid_in"},        {200, "float4in"},        {321, "json_in"},       {910, "inet_in"},
-    {1143, "time_in"},        {1267, "cidr_in"},        {3506, "enum_in"},      {3806, "jsonb_in"},
+    {34, "namein"},           {38, "int2in"},
+    {40, "int2vectorin"},     {42, "int4in"},
+    {44, "regprocin"},        {46, "textin"},
+    {54, "oidvectorin"},      {214, "float8in"},
+    {460, "int8in"},          {750, "array_in"},
+    {1044, "bpcharin"},       {1046, "varcharin"},
+    {1084, "date_in"},        {1150, "timestamptz_in"},
+    {1160, "interval_in"},    {1242, "boolin"},
+    {1244, "byteain"},        {1245, "charin"},
+    {1312, "timestamp_in"},   {1701, "numeric_in"},
+    {1798, "oidin"},          {2218, "regclassin"},
+    {2220, "regtypein"},      {2290, "record_in"},
+    {2952, "uuid_in"},        {200, "float4in"},
+    {321, "json_in"},         {910, "inet_in"},
+    {1143, "time_in"},        {1267, "cidr_in"},
+    {3506, "enum_in"},        {3806, "jsonb_in"},
     {4084, "regnamespacein"}, {3229, "pg_lsn_in"},
+    {1564, "bit_in"},         {1579, "varbit_in"},
+    {4001, "jsonpath_in"},    {2939, "txid_snapshot_in"},
+    {5055, "pg_snapshot_in"}, {5070, "xid8in"},
 });
 
 constexpr uint32_t first_function_oid = 7000;

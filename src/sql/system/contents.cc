@@ -62,7 +62,7 @@ std::string_view category_letter(Type type) {
   if (type.has_named_rows()) return "C";
   if (type.is(TypeId::single_char)) return "Z";
   if (type.is(TypeId::record) || type.is(TypeId::void_type)) return "P";
-  constexpr std::array letters{"B", "N", "S", "D", "T", "I", "U"};  // In the order of TypeCategory.
+  constexpr std::array letters{"B", "N", "S", "D", "T", "I", "V", "U"};  // In the order of TypeCategory.
   return letters.at(static_cast<size_t>(category_of(type)));
 }
 

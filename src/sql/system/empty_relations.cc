@@ -57,11 +57,6 @@ constexpr ComputedRelation all_empty_relations[] = {
     {"pg_statistic_ext_data", 3429,
      "stxoid oid, stxdinherit bool, stxdndistinct bytea?, stxddependencies bytea?, stxdmcv bytea?, "
      "stxdexpr text[]"},
-    {"pg_subscription", 6100,
-     "oid oid, subdbid oid, subskiplsn text, subname name, subowner oid, subenabled bool, subbinary bool, "
-     "substream bool, subtwophasestate char, subdisableonerr bool, subconninfo text, subslotname name?, "
-     "subsynccommit text, subpublications text[]"},
-    {"pg_subscription_rel", 6102, "srsubid oid, srrelid oid, srsubstate char, srsublsn text?"},
     {"pg_transform", 3576, "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc"},
     {"pg_ts_config", 3602, "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid"},
     {"pg_ts_config_map", 3603, "mapcfg oid, maptokentype int4, mapseqno int4, mapdict oid"},

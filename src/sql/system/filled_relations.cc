@@ -13,6 +13,7 @@
 #include "sql/system/sessions.h"
 #include "sql/system/statement_views.h"
 #include "sql/system/stored_functions.h"
+#include "sql/system/subscriptions.h"
 
 namespace spillway::sql::system {
 namespace {
@@ -159,6 +160,20 @@ constexpr ComputedRelation all_filled_relations[] = {
      "state_change timestamptz?, wait_event_type text?, wait_event text?, state text?, backend_xid oid?, "
      "backend_xmin oid?, query_id int8?, query text, backend_type text?",
      fill_activity},
+    {"pg_stat_subscription", 12230,
+     "subid oid, subname name, pid int4?, relid oid?, received_lsn pg_lsn?, last_msg_send_time timestamptz?, "
+     "last_msg_receipt_time timestamptz?, latest_end_lsn pg_lsn?, latest_end_time timestamptz?",
+     fill_subscription_workers},
+    {"pg_subscription", 6100,
+     "oid oid, subdbid oid, subskiplsn pg_lsn, subname name, subowner oid, subenabled bool, subbinary bool, "
+     "substream bool, subtwophasestate char, subdisableonerr bool, subconninfo text, subslotname name?, "
+     "subsynccommit text, subpublications text[]",
+     fill_subscriptions},
+    {"pg_subscription_rel", 6102, "srsubid oid, srrelid oid, srsubstate char, srsublsn pg_lsn?",
+     fill_subscribed_tables},
+    {"spillway_subscriptions", 12231,
+     "subname name, state text, copied_rows int8, lag interval?, error text?, detail text?",
+     fill_subscription_states},
     {"pg_stat_replication", 12209,
      "pid int4, usesysid oid, usename name, application_name text, client_addr text?, client_hostname text?,"
      " client_port int4?, backend_start timestamptz?, backend_xmin oid?, state text?, sent_lsn pg_lsn?, "

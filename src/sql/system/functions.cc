@@ -116,8 +116,9 @@ Value format_type(const Expression& node, EvaluationContext& context) {
   if (!type)
     return copy_of(call, user_type_name(execution_of(call).session(), oid.integer())
                              .value_or(oid.integer() == 0 ? "-" : "???"));
-  const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == numeric ||
-                              type->id == time_of_day || type->id == timestamp || type->id == timestamp_tz;
+  const bool takes_modifier = type->id == bpchar || type->id == varchar || type->id == bit ||
+                              type->id == varbit || type->id == numeric || type->id == time_of_day ||
+                              type->id == timestamp || type->id == timestamp_tz;
   const bool has_modifier = !modifier.is_null() && modifier.integer() >= 0;
   if (has_modifier && type->id == interval) unsupported("an interval with fields or a precision");
   if (takes_modifier && has_modifier) type->modifier = static_cast<int32_t>(modifier.integer());

@@ -26,6 +26,8 @@ std::optional<int64_t> facet_of(Facet facet, uint32_t oid, int32_t modifier) {
   if (type.is(TypeId::text) || type.is(TypeId::varchar) || type.is(TypeId::bpchar)) {
     if (facet == Facet::octets) return modifier < 0 ? 1 << 30 : 4 * maximum_length(modified);
     if (facet == Facet::characters) return if_modified(maximum_length(modified));
+  } else if (category_of(type) == TypeCategory::bit_string) {
+    if (facet == Facet::characters) return if_modified(modifier);
   } else if (type.is(TypeId::numeric)) {
     if (facet == Facet::radix) return 10;
     if (facet == Facet::precision) return if_modified(numeric_precision(modified));

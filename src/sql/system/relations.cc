@@ -33,6 +33,7 @@ SystemRelation declare(const ComputedRelation& relation) {
 
 std::span<const SystemRelation> all_relations() {
   static const std::vector<SystemRelation> all = [] {
+    const ChargedTo nobody(nullptr);  // They outlive the connection that happens to need them first.
     std::vector<SystemRelation> declared;
     for (const ComputedRelation& relation : filled_relations()) declared.push_back(declare(relation));
     for (const ComputedRelation& relation : empty_relations()) declared.push_back(declare(relation));

@@ -20,9 +20,7 @@ constexpr std::string_view exclusive_mode = "ExclusiveLock";
 
 // One report at a time, since ten thousand at once would take more memory than a statement may have.
 void for_each_session(ActivityRegistry& sessions, absl::FunctionRef<void(const ActivityReport&)> consume) {
-  std::vector<int32_t> ids;
-  or_fail(sessions.for_each([&](const Activity& session) { ids.push_back(session.backend_id()); }));
-  for (const int32_t id : ids) {
+  for (const int32_t id : or_fail(sessions.all_ids())) {
     check_for_interrupts();
     if (const std::optional<ActivityReport> report = sessions.report_of(id)) consume(*report);
   }
@@ -42,6 +40,7 @@ bool has_transaction_id(const ActivityReport& session) {
 // The type and the name.
 std::optional<std::pair<std::string_view, std::string_view>> wait_event_of(const ActivityReport& session) {
   if (const auto& awaited = session.locks.awaited) {
+    if (awaited->kind == LockKind::advisory) return {{"Lock", "advisory"}};
     return {{"Lock", awaited->kind == LockKind::row ? "transactionid" : "relation"}};
   }
   switch (session.wait) {
@@ -189,34 +188,64 @@ std::string export_snapshot(Call call) {
       .name();
 }
 
-// False, with a warning, if there is no such session.
-bool send_signal(SessionState& caller, int64_t pid, std::string_view verb, void (Activity::*send)()) {
+enum class Signal : uint8_t { cancel, terminate };
+
+// The caller's answer then waits until the next primary is sure to know of the stop.
+bool await_record_of_stop(SessionState& caller, int64_t pid, bool is_noted) {
+  if (pid < first_gateway_backend_id) return true;
+  const std::optional<LogPosition> position =
+      is_noted ? caller.activity.registry().stops().await_log() : std::nullopt;
+  if (position) {
+    caller.transaction.depend_on(*position);
+  } else {
+    caller.notice(NoticeLevel::warning, sqlstate::warning,
+                  fmt::format("the signal to session {} could not be recorded, so it may be undone if the "
+                              "session's gateway does not hear of it",
+                              pid));
+  }
+  return position.has_value();
+}
+
+// False, with a warning, if there is no such session, or its gateway might bring it back.
+bool send_signal(SessionState& caller, int64_t pid, Signal signal) {
   const Authority& user = caller.rights.authority_to("stop sessions");
+  ActivityRegistry& sessions = caller.activity.registry();
+  const auto id = static_cast<int32_t>(pid);
   bool is_allowed = false;
-  const bool exists = caller.activity.registry().visit(static_cast<int32_t>(pid), [&](Activity& target) {
+  bool is_noted = false;
+  const auto send = [&](auto& target) {
     is_allowed = user.may_stop(target.user());
-    if (is_allowed) (target.*send)();
-  });
+    if (is_allowed) is_noted = signal == Signal::cancel ? target.cancel() : target.terminate_for_good();
+  };
+  bool exists = sessions.visit_any(id, send);
+  if (!exists && signal == Signal::terminate) {
+    // Its gateway may be cut off. The caller takes the session for gone, so it must not come back.
+    is_noted = user.is_superuser ? sessions.stops().note_end(id, Stops::Importance::high)
+                                 : sessions.stops().note_end_by(id, user.name);
+    exists = sessions.visit_any(id, send);  // SO1.
+    if (!exists) await_record_of_stop(caller, pid, is_noted);
+  }
   if (!exists) {
     caller.notice(NoticeLevel::warning, sqlstate::warning,
                   fmt::format("PID {} is not a session of this server", pid));
     return false;
   }
-  if (!is_allowed) fail(sqlstate::insufficient_privilege, "permission denied to {} session {}", verb, pid);
+  if (!is_allowed) {
+    fail(sqlstate::insufficient_privilege, "permission denied to {} session {}",
+         signal == Signal::cancel ? "cancel the statement of" : "terminate", pid);
+  }
   caller.fail_if_cancelled();  // It may have named itself.
-  return true;
+  return await_record_of_stop(caller, pid, is_noted);
 }
 
-bool cancel_backend(Call call, int64_t pid) {
-  return send_signal(session_of(call), pid, "cancel the statement of", &Activity::cancel);
-}
+bool cancel_backend(Call call, int64_t pid) { return send_signal(session_of(call), pid, Signal::cancel); }
 
 bool terminate_and_wait(Call call, int64_t pid, int64_t timeout_ms) {
   if (timeout_ms < 0) fail(sqlstate::numeric_value_out_of_range, R"("timeout" must not be negative)");
   SessionState& caller = session_of(call);
-  if (!send_signal(caller, pid, "terminate", &Activity::terminate)) return false;
+  if (!send_signal(caller, pid, Signal::terminate)) return false;
   const io::Instant start = io::now();
-  while (timeout_ms > 0 && caller.activity.registry().visit(static_cast<int32_t>(pid), [](Activity&) {})) {
+  while (timeout_ms > 0 && caller.activity.registry().visit_any(static_cast<int32_t>(pid), [](auto&) {})) {
     if (std::chrono::floor<std::chrono::milliseconds>(io::now() - start).count() >= timeout_ms) {
       caller.notice(NoticeLevel::warning, sqlstate::warning,
                     fmt::format("session {} did not end within {} ms", pid, timeout_ms));

@@ -1,6 +1,7 @@
 #include "sql/system/system.h"
 
 #include "base/memory_account.h"
+#include "sql/planner/id_functions.h"
 #include "sql/system/acls.h"
 #include "sql/system/advisory_locks.h"
 #include "sql/system/builtins.h"
@@ -70,7 +71,7 @@ Routines routines_of(ObjectId space) {
         keyword_routines(), description_routines(), extension_routines(), object_identity_routines(),
         object_name_routines(), stored_function_routines(), object_routines(), partition_routines(),
         publication_routines(), privilege_routines(), session_control_routines(), size_routines(),
-        monitoring_routines(), statement_statistics_routines()}) {
+        monitoring_routines(), statement_statistics_routines(), transaction_id_routines()}) {
     all.insert(all.end(), group.begin(), group.end());
   }
   return all;

@@ -14,7 +14,6 @@ constexpr uint32_t oid_vector_oid = 30;
 
 // Types that PostgreSQL has and we lack get a different error from types that nobody has.
 constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
-                                                                "bit",
                                                                 "box",
                                                                 "cid",
 
@@ -27,8 +26,6 @@ constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
                                                                 "int4range",
                                                                 "int8multirange",
                                                                 "int8range",
-
-                                                                "jsonpath",
                                                                 "line",
                                                                 "lseg",
                                                                 "macaddr",
@@ -39,7 +36,6 @@ constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
                                                                 "oidvector",
                                                                 "path",
 
-                                                                "pg_snapshot",
                                                                 "point",
                                                                 "polygon",
                                                                 "record",
@@ -56,11 +52,8 @@ constexpr auto missing_types = std::to_array<std::string_view>({"aclitem",
                                                                 "tstzmultirange",
                                                                 "tstzrange",
                                                                 "tsvector",
-                                                                "txid_snapshot",
                                                                 "unknown",
-                                                                "varbit",
                                                                 "xid",
-                                                                "xid8",
                                                                 "xml"});
 
 }  // namespace
@@ -96,8 +89,9 @@ std::string to_string(Type type) {
 }
 
 std::string to_string_as_cast(Type type) {
-  if (type.id != TypeId::bpchar || type.modifier != Type::no_modifier) return to_string(type);
-  return type.is_array ? "bpchar[]" : "bpchar";
+  if ((type.id != TypeId::bpchar && type.id != TypeId::bit) || type.modifier != Type::no_modifier)
+    return to_string(type);
+  return fmt::format("{}{}", type.id == TypeId::bit ? "\"bit\"" : "bpchar", type.is_array ? "[]" : "");
 }
 
 Type type_named(std::string_view name, std::span<const int32_t> modifiers) {

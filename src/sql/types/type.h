@@ -36,6 +36,8 @@ enum class TypeId : uint16_t {
   timestamp = 1114,
   timestamp_tz = 1184,
   interval = 1186,
+  bit = 1560,
+  varbit = 1562,
   numeric = 1700,
   refcursor = 1790,
   regprocedure = 2202,
@@ -46,15 +48,33 @@ enum class TypeId : uint16_t {
   record = 2249,
   void_type = 2278,  // What a function gives that has no result. Its one value is empty.
   uuid = 2950,
+  txid_snapshot = 2970,
   pg_lsn = 3220,
   enumeration = 3500,  // Any type that CREATE TYPE has made. Its modifier is its own OID.
   jsonb = 3802,
+  jsonpath = 4072,
   regnamespace = 4089,
   regrole = 4096,
+  pg_snapshot = 5038,
+  xid8 = 5069,
 };
 
 // Overloads and common types are chosen within a category.
-enum class TypeCategory : uint8_t { boolean, number, string, date_time, timespan, network, other };
+enum class TypeCategory : uint8_t {
+  boolean,
+  number,
+  string,
+  date_time,
+  timespan,
+  network,
+  bit_string,
+  other
+};
+
+constexpr bool lacks_equality(TypeId id) {
+  return id == TypeId::json || id == TypeId::jsonpath || id == TypeId::pg_snapshot ||
+         id == TypeId::txid_snapshot;
+}
 
 // PostgreSQL gives its own objects the OIDs below this one.
 inline constexpr uint32_t first_user_oid = 16'384;

@@ -10,6 +10,8 @@
 //   json, jsonb                     bytes(): see json/json.h
 //   inet, cidr; enums               see network_address.h; see enumeration.h
 //   text, varchar, char, name       bytes(): valid UTF-8; char(n) includes its padding
+//   bit, bit varying                bytes(): 0 or 1 for each bit
+//   jsonpath                        bytes(): see json/json_path.h
 //   bytea, uuid                     bytes()
 //   numeric, interval               numeric(), interval()
 //   regclass and its kin            see object_reference.h

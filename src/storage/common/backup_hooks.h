@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "io/channel/channel_server.h"
 #include "io/environment.h"
 #include "log/redo_feed.h"
 #include "storage/common/store_options.h"
@@ -23,6 +24,8 @@ class LogArchive {
   // Has it write, soon, the record that a backup has sent. Any thread may call it.
   // One of the archive's tasks then calls `on_recorded`.
   virtual void add_backup(const std::string& record, std::function<void()> on_recorded) = 0;
+  // Another program is about to go on with it, and clients wait for that. So its end will not wait for the archive.
+  virtual void leave_the_rest() = 0;
 
   // Any thread may call these. The first says why the archive cannot be written, if it cannot.
   virtual std::string trouble() const = 0;
@@ -48,6 +51,8 @@ class BackupHooks {
                                                            const StoreOptions& options,
                                                            const std::string& archive,
                                                            log::RedoFeed& feed) const = 0;
+  // Offers what a backup may ask of the node.
+  virtual void serve(io::Environment&, const StoreOptions&, io::ChannelServer&) const {}
   // If the directory has the mark of a restore, this fails unless the keepers come from the same one.
   virtual Status confirm_restore(io::Environment& environment, const std::string& node_directory,
                                  ClusterId cluster, const std::vector<io::Address>& keepers) const = 0;

@@ -12,6 +12,9 @@ namespace spillway::storage {
 namespace {
 
 constexpr std::string_view location_scheme = "spillway://";
+constexpr std::string_view bucket_scheme = "s3://";
+// A key has at most 1,024 bytes, and the names below the prefix take some of them.
+constexpr size_t longest_prefix_bytes = 700;
 
 std::string normalized(std::string_view path) {
   const std::string normal = (std::filesystem::path(path) / "").lexically_normal().parent_path();
@@ -32,16 +35,41 @@ bool names_scheme_or_host(std::string_view text) {
   return !is_time;
 }
 
+// Only what every service takes in a key as it is. A tilde marks a later generation of a blob.
+Result<Location> parse_place_in_bucket(std::string_view text) {
+  const std::string_view rest = text.substr(bucket_scheme.size());
+  const size_t slash = std::min(rest.find('/'), rest.size());
+  const std::string_view bucket = rest.substr(0, slash);
+  const std::string_view prefix = rest.substr(slash);
+  const auto consists_of = [](std::string_view name, std::string_view signs) {
+    return std::ranges::all_of(name, [&](char letter) {
+      return absl::ascii_isalnum(letter) || signs.find(letter) != std::string_view::npos;
+    });
+  };
+  if (bucket.empty() || !absl::ascii_isalnum(bucket.front()) || !consists_of(bucket, "-._") ||
+      !consists_of(prefix, "-._/:+=") || prefix.size() > longest_prefix_bytes) {
+    return error(
+        Code::invalid_argument,
+        "{}: expected s3://BUCKET/PREFIX, with a prefix of at most {} letters, digits and signs of -._/:+=",
+        text.find('@') == std::string_view::npos ? text : "s3://...@...", longest_prefix_bytes);
+  }
+  return Location{.path = normalized(fmt::format("/.{}", prefix)), .bucket = std::string(bucket)};
+}
+
 }  // namespace
+
+bool Location::names_bucket(std::string_view text) { return text.starts_with(bucket_scheme); }
 
 bool Location::names_servers(std::string_view text) { return text.starts_with(location_scheme); }
 
 Result<Location> Location::parse(std::string_view text) {
   if (text.empty()) return error(Code::invalid_argument, "expected a path, but it is empty");
+  if (names_bucket(text)) return parse_place_in_bucket(text);
   if (!names_servers(text)) {
     if (names_scheme_or_host(text)) {
       return error(Code::invalid_argument,
-                   "{0}: such an address is not supported. Expected a directory of this machine, or backup "
+                   "{0}: such an address is not supported. Expected a directory of this machine, "
+                   "s3://BUCKET/PREFIX, or backup "
                    "servers as in "
                    "{1}HOST:PORT,.../PATH. If you mean a directory of that name, write ./{0}",
                    text, location_scheme);

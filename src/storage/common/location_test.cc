@@ -8,12 +8,25 @@ namespace {
 
 TEST(Location, AnAddressThatIsNotSupportedIsNoRelativePath) {
   for (const char* text :
-       {"s3://bucket/x", "S3://bucket/x", "s3:/x", "s3:bucket", "s3:", " s3://bucket", "s3:\\\\bucket",
+       {"gs://bucket/x", "S3://bucket/x", "s3:/x", "s3:bucket", "s3:", " s3://bucket", "s3:\\\\bucket",
         "file:///backups", "git+ssh://host/x", "://x", "host:/backups", "user@host:backups",
         "10.0.5.11:7300/daily", "[::1]:7300/daily", "Spillway://a:1/x", "spillway:/a:1/x"}) {
     const Status refusal = Location::parse(text).status();
     EXPECT_TRUE(refusal.is(Code::invalid_argument)) << text;
     EXPECT_THAT(refusal.message(), testing::HasSubstr("not supported")) << text;
+  }
+}
+
+TEST(Location, ABucketHasANameAndAPlainPrefix) {
+  const Result<Location> location = Location::parse("s3://ledger/daily//2027-01-05T09:30+00/");
+  ASSERT_TRUE(location.ok());
+  EXPECT_EQ(location->bucket, "ledger");
+  EXPECT_EQ(location->path, "/daily/2027-01-05T09:30+00");
+  for (const char* text : {"s3://", "s3:///x", "s3://../x", "s3://ledger/a~1", "s3://ledger/a b",
+                           "s3://ledger/x?acl", "s3://id:hidden@ledger/x"}) {
+    const Status refusal = Location::parse(text).status();
+    EXPECT_TRUE(refusal.is(Code::invalid_argument)) << text;
+    EXPECT_THAT(refusal.message(), testing::Not(testing::HasSubstr("hidden")));
   }
 }
 

@@ -100,6 +100,9 @@ class ExtentTable {
   // Is shown each new placement before anything follows from it.
   std::function<void(const Placement&)> on_placement;
 
+  // Until then all redo is flushed and checkpointed as soon as may be, since the store is about to restart.
+  io::Deadline hurry_until;
+
   io::Signal log_applied;
   io::Signal reader_waiting;
   io::Signal page_got_hot;

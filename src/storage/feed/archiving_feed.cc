@@ -36,6 +36,11 @@ void ArchivingFeed::change(const std::string& archive, uint64_t log_limit_bytes)
   pass_on_progress();
 }
 
+void ArchivingFeed::leave_the_rest() {
+  task_.cancel_and_join();
+  if (archiver_) archiver_->leave_the_rest();
+}
+
 Status ArchivingFeed::reopen() {
   std::unique_lock lock(latch_);
   std::unique_ptr<LogArchive> former = std::move(archiver_);

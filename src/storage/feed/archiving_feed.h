@@ -28,6 +28,8 @@ class ArchivingFeed final : public log::RedoFeed {
   // again and again, also after start() has failed. None means that it is not known until change() (AF2).
   Status start(const std::optional<std::string>& archive);
   void change(const std::string& archive, uint64_t log_limit_bytes);
+  // The last call. See LogArchive.
+  void leave_the_rest();
 
   Status read(Lsn from, std::string& groups, io::Deadline deadline) override {
     return feed_.read(from, groups, deadline);

@@ -6,11 +6,12 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/formats.h"
 
 namespace spillway::storage {
 namespace {
 
-constexpr uint32_t backup_list_version = 1;
+constexpr uint32_t backup_list_version = formats::backup_list.version;
 
 }  // namespace
 

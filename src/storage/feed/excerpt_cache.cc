@@ -17,6 +17,8 @@ constexpr io::Duration longest_wait_for_turn = std::chrono::milliseconds(20);
 constexpr io::Duration time_between_reads = std::chrono::milliseconds(2);
 constexpr io::Duration longest_read_ahead = std::chrono::milliseconds(50);
 constexpr uint64_t old_log_divisor = 4;
+// Commits may queue behind these reads, on the same disk.
+constexpr uint64_t most_bytes_ahead = 3 * MiB;
 
 }  // namespace
 
@@ -78,15 +80,32 @@ Status ExcerptCache::read_or_wait(Lsn from, io::Deadline turn, io::Deadline dead
 // Less is read sooner than another worker wakes.
 bool ExcerptCache::has_much_after(Lsn position) const { return position + log::batch_bytes / 2 <= durable_; }
 
-// EC6.
+// EC6. What is read ahead must not displace what the store has yet to take.
 void ExcerptCache::read_ahead(Lsn from, const ShardSet& wanted) {
-  const bool is_its_turn = from >= newest_ || from == scan_.position;  // EC5.
-  if (!is_its_turn || !has_much_after(from) || being_read_.contains(from) || find(from) != nullptr ||
-      outline_to_skip(from, wanted) != nullptr)
-    return;
-  if (from < newest_) scan_.expires_at = io::after(longest_wait_for_turn);
-  being_read_.insert(from);
-  reads_ahead_.spawn([this, from] { read(from, io::after(longest_read_ahead)).ignore(); });
+  const Lsn until = from + std::min(most_bytes_ahead, capacity_bytes_ / old_log_divisor / 4);
+  const bool is_its_turn = from >= newest_ || (from <= scan_.position && scan_.position <= until);  // EC5.
+  for (Lsn next = from; is_its_turn && next <= until && has_much_after(next);) {
+    if (const IndexedLog* const stretch = find(next)) {
+      if (scan_.position == next) scan_.position = stretch->end();
+      next = stretch->end();
+      continue;
+    }
+    if (outline_to_skip(next, wanted) != nullptr) return;
+    if (being_read_.insert(next).second) {
+      if (next < newest_) scan_.expires_at = io::after(longest_wait_for_turn);
+      reads_ahead_.spawn([this, next] { read(next, io::after(longest_read_ahead)).ignore(); });
+    }
+    next = likely_end_of_read(next);
+  }
+}
+
+// As bytes_to_keep() will have it. Of log that has never been read, nobody knows where its groups begin.
+Lsn ExcerptCache::likely_end_of_read(Lsn from) const {
+  const auto later = outlines_.upper_bound(from + log::batch_bytes);
+  if (later == outlines_.begin()) return max_lsn;
+  const auto& [start, last] = *std::prev(later);
+  if (start <= from) return last.end > from ? last.end : max_lsn;
+  return last.end > from + log::batch_bytes ? start : max_lsn;
 }
 
 Status ExcerptCache::read(Lsn from, io::Deadline deadline) {

@@ -11,7 +11,9 @@
 //   EC5. Of the stores that it no longer has the log for, the one that is furthest behind is read for first.
 //        It takes the others along as it reaches them, so one pass over the log serves them all. Nobody
 //        waits for that longer than 20 ms, and the newest log is read without waiting.
-//   EC6. While much log is left, another worker reads and indexes it, one stretch ahead of the stores.
+//   EC6. While much log is left, another worker reads and indexes it, ahead of the stores. A read passes through
+//        three threads and the disk, so one at a time would be hardly faster than a fast log. Several are under
+//        way at once wherever the outlines say where the next will begin.
 #pragma once
 
 #include <list>
@@ -60,6 +62,7 @@ class ExcerptCache {
   const IndexedLog* find(Lsn position);
   Status read_or_wait(Lsn from, io::Deadline turn, io::Deadline deadline);
   void read_ahead(Lsn from, const ShardSet& wanted);
+  Lsn likely_end_of_read(Lsn from) const;
   Status read(Lsn from, io::Deadline deadline);
   Status read_and_index(Lsn from, io::Deadline deadline);
   bool has_much_after(Lsn position) const;

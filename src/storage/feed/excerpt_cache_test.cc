@@ -1,5 +1,6 @@
 #include "storage/feed/excerpt_cache.h"
 
+#include "log/wire.h"
 #include "storage/testing/store_story.h"
 
 namespace spillway::storage {
@@ -124,6 +125,28 @@ TEST_F(Excerpts, ForStoresThatAreBehindByDifferentAmountsCostOnePassOverTheLog) 
     }
     stores.join();
     EXPECT_LT(metric_of(cache, "relay_read_bytes_total"), 1.5 * log_.size());
+  });
+}
+
+// EC6.
+TEST_F(Excerpts, OfOldLogAreReadSeveralAtATimeAndEachOnce) {
+  simulation_.run([&] {
+    ExcerptCache cache(simulation_.environment(), 1, feed_, layout, 48 * MiB);
+    feed_.set_batch_bytes(log::batch_bytes);
+    while (end() < Lsn{80 * MiB}) {
+      const Lsn from = end();
+      while (end() < from + 300 * KiB) append(model_.format(PageId{log_.size() % 400}, 100));
+      ASSERT_EQ(cache.fetch({from, ShardSet()}, io::after(1s)).end, end());
+    }
+    feed_.set_read_time(1ms);
+    const io::Instant began = io::now();
+    EXPECT_TRUE(fetch_all(cache, Lsn{}, every(9, 0)) == excerpt_of(log_, Lsn{}, every(9, 0)));
+    const double old_mib =
+        (metric_of(cache, "relay_read_bytes_total") - static_cast<double>(log_.size())) / MiB;
+    EXPECT_GT(old_mib, 32);
+    EXPECT_LT(old_mib, 56);
+    const io::Duration taken = io::now() - began - 1s;  // That is how long it waits at the end of the log.
+    EXPECT_LT(1000 * io::to_seconds(taken), old_mib / 2);
   });
 }
 

@@ -42,7 +42,7 @@ Status LogStreamer::stream_redo(Session& session, RedoRequest request) {
     reply.lineage = feed_.lineage();  // Last, so that it covers all the rest.
     if (std::exchange(session.told_of, reply.lineage.current()) == reply.lineage.current())
       reply.lineage = reply.lineage.recent();
-    RETURN_IF_ERROR(push(session.channel, FleetMessage::fetch_redo, log::encode(reply)));
+    RETURN_IF_ERROR(push(session.channel, FleetMessage::fetch_redo, encode_fields(reply)));
     request.from = reply.end;
     has_more = reply.has_more;
   }
@@ -68,7 +68,7 @@ Status LogStreamer::stream_log(Session& session, LogRequest request) {
     reply.has_more = read.ok() && request.from < durable;
     reply.is_gone = read.is(Code::not_found) || read.is(Code::corrupt);
     reply.timeline = feed_.lineage().current();  // Last, so that it covers the groups.
-    RETURN_IF_ERROR(push(session.channel, FleetMessage::fetch_log, log::encode(reply), reply.groups));
+    RETURN_IF_ERROR(push(session.channel, FleetMessage::fetch_log, encode_fields(reply), reply.groups));
   } while (reply.has_more);
   return {};
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/tasks/run_task.h"
+#include "storage/common/key_sample.h"
 
 namespace spillway::storage {
 namespace {
@@ -94,11 +95,11 @@ Status Relay::answer_next(LogStreamer::Session& session) {
   // Unbounded: an idle caller holds only its connection, and a dead one is noticed by the socket.
   ASSIGN_OR_RETURN(const io::Message request, session.channel.receive(io::no_deadline));
   if (request.type == io::type_of(FleetMessage::fetch_redo)) {
-    ASSIGN_OR_RETURN(const auto wanted, log::decode<RedoRequest>(request.payload, "request for redo"));
+    ASSIGN_OR_RETURN(const auto wanted, decode_fields<RedoRequest>(request.payload, "request for redo"));
     return streamer_.stream_redo(session, wanted);
   }
   if (request.type == io::type_of(FleetMessage::fetch_log)) {
-    ASSIGN_OR_RETURN(const auto wanted, log::decode<LogRequest>(request.payload, "request for the log"));
+    ASSIGN_OR_RETURN(const auto wanted, decode_fields<LogRequest>(request.payload, "request for the log"));
     return streamer_.stream_log(session, wanted);
   }
   ASSIGN_OR_RETURN(const std::string reply, io::run_task(environment_, options_.first_worker,
@@ -113,7 +114,7 @@ Result<std::string> Relay::answer(const io::Channel& channel, const io::Message&
       break;
     case FleetMessage::report: {
       ASSIGN_OR_RETURN(const auto report,
-                       log::decode<StoreReport>(request.payload, "report of a page store"));
+                       decode_fields<StoreReport>(request.payload, "report of a page store"));
       if (report.store.zone.size() > Placement::max_name_bytes)
         return error(Code::invalid_argument, "the name of a zone cannot have {} bytes",
                      report.store.zone.size());
@@ -134,6 +135,8 @@ Result<std::string> Relay::answer(const io::Channel& channel, const io::Message&
     case FleetMessage::settings:
       if (!request.payload.empty()) RETURN_IF_ERROR(channel.require(io::Right::write_log));
       return answer_about_settings_(request.payload);
+    case FleetMessage::key_sample:
+      return make_key_sample(io::master_keys_of(environment_));
     case FleetMessage::backup_record: {
       RETURN_IF_ERROR(channel.require(io::Right::manage_backups));
       Decoder in(request.payload);

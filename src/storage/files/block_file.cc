@@ -6,6 +6,8 @@
 #include <bit>
 #include <mutex>
 
+#include "io/data_key.h"
+
 namespace spillway::storage {
 namespace {
 
@@ -119,8 +121,9 @@ Result<std::unique_ptr<BlockFile>> BlockFile::open(io::Environment& environment,
   CHECK(block_bytes % sector_bytes == 0 && block_bytes / sector_bytes <= max_sectors_per_block);
   ASSIGN_OR_RETURN(auto file, environment.disk().open(path_in(directory), {.create = true, .direct = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
-  return std::unique_ptr<BlockFile>(new BlockFile(environment, directory, std::move(file), block_bytes,
-                                                  static_cast<uint32_t>(size / block_bytes)));
+  ASSIGN_OR_RETURN(const auto key, io::DataKey::load_or_create(environment, directory, /*is_new=*/size == 0));
+  return std::unique_ptr<BlockFile>(new BlockFile(environment, directory, key.apply_to(std::move(file), 0),
+                                                  block_bytes, static_cast<uint32_t>(size / block_bytes)));
 }
 
 // It does not know the holes of an earlier life. They count as free blocks, until trim() punches them again.

@@ -21,6 +21,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/formats.h"
 #include "log/protocol/encoding.h"
 
 namespace spillway::storage {
@@ -28,7 +29,7 @@ namespace {
 
 constexpr Bytes magic = "SPILLMAN";
 // Versions 4 and 5 have the same layout, but their releases would misread what the pages and the redo hold.
-constexpr uint32_t format_version = 6;
+constexpr uint32_t format_version = formats::store_manifest.version;
 constexpr uint32_t version_without_point = 3;
 
 // The header has room for the most edits that there can be.
@@ -105,7 +106,7 @@ std::string Manifest::encode() const {
   Encoder out(bytes);
   out.put(cluster).put(layout);
   out.put(replay_from).put(listed).put(sound).put_sized(placement ? placement->encode() : "");
-  log::encoding::write(out, owner);
+  write_field(out, owner);
   for (const Extent& extent : extents) encode_extent(out, extent);
   return bytes;
 }
@@ -122,7 +123,7 @@ Result<Manifest> Manifest::decode(Bytes bytes) {
     ASSIGN_OR_RETURN(Placement placement, Placement::decode(encoded));
     manifest.placement = std::make_shared<const Placement>(std::move(placement));
   }
-  log::encoding::read(in, manifest.owner);
+  read_field(in, manifest.owner);
   while (!in.at_end()) manifest.extents.push_back(decode_extent(in));
   RETURN_IF_ERROR(in.finish("manifest"));
   return manifest;
@@ -130,7 +131,7 @@ Result<Manifest> Manifest::decode(Bytes bytes) {
 
 Status ManifestFiles::check_format(io::Disk& disk, const std::string& directory) {
   for (size_t copy = 0; copy < copy_count; ++copy) {
-    const Result<std::unique_ptr<io::File>> file = disk.open(path_of(directory, copy), {});
+    const Result<std::unique_ptr<io::File>> file = disk.open(path_of(directory, copy), {.read_only = true});
     if (file.status().is(Code::not_found) || is_damage(file.status())) continue;
     RETURN_IF_ERROR(file.status());
     const Status status = read_header(**file).status();
@@ -142,7 +143,7 @@ Status ManifestFiles::check_format(io::Disk& disk, const std::string& directory)
 // Every edit names the owner, so the last one is enough. Damage is left to open().
 Status ManifestFiles::check_owner(io::Disk& disk, const StoreOptions& options) {
   const auto read_last_edit = [&](const std::string& path) -> Result<Manifest> {
-    ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path, {}));
+    ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, disk.open(path, {.read_only = true}));
     ASSIGN_OR_RETURN(const Header header, read_header(*file));
     ASSIGN_OR_RETURN(const uint64_t file_bytes, file->size());
     if (header.edits.empty() || header.edits.back().size > file_bytes) return error(Code::corrupt, "no edit");
@@ -266,7 +267,7 @@ Result<ManifestFiles::Header> ManifestFiles::read_header(io::File& file) {
   }
   Header header{in.get<uint64_t>(), in.get_vector<EditPlace>()};
   header.place = {0, static_cast<uint32_t>(sizeof frame + size), crc32c(std::string(bytes_of(frame)) + body)};
-  if (version != version_without_point) log::encoding::read(in, header.point.emplace());
+  if (version != version_without_point) read_field(in, header.point.emplace());
   if (header.edits.size() > std::min(header.generation, max_edits)) in.fail();
   RETURN_IF_ERROR(in.finish("header of a manifest"));
   return header;

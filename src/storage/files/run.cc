@@ -10,17 +10,20 @@
 //   Body of an image      As in page/page_image.cc
 //   Body of redo          For each page: its distance from the slot before (varint), a size (varint), the
 //                         fragment
+//   Compressed body       The size of either of those (2), and then it as a block of LZ4
 //   Fragment of redo      Items of two varints. 0, v: the page's version here is v. Else size << 3 | kind,
 //                         lsn - previous, then the payload
 //   Index                 checksum (4); sized frames; the least version (8); for each page two varints:
 //                         distance << 2 | is quarantined << 1 | is free, and its version above the least
-//   A frame in the index  offset in the run (31 bits), is an image (1 bit), size (2), first slot (2)
+//   A frame in the index  offset in the run (31 bits), is an image (1 bit), size (2), first slot (15 bits),
+//                         is compressed (1 bit)
 #include "storage/files/run.h"
 
 #include <algorithm>
 
 #include "base/checksum.h"
 #include "base/varint.h"
+#include "page/compression.h"
 
 namespace spillway::storage {
 namespace {
@@ -30,10 +33,32 @@ constexpr uint64_t free_flag = 1;
 constexpr uint64_t quarantined_flag = 2;
 constexpr unsigned flag_bits = 2;
 
+constexpr auto first_slot_of = [](const Run::Frame& frame) -> Slot { return frame.first_slot; };
+
 }  // namespace
 
 Sectors::Sectors(uint64_t offset, size_t size)
     : first_(io::align_down(offset)), buffer_(offset - first_ + size) {}
+
+// Every read of the frame pays for expanding it, so that has to save an eighth.
+bool compress_frame(Bytes body, std::string& out) {
+  CHECK(body.size() <= UINT16_MAX);
+  out.clear();
+  Encoder(out).put(static_cast<uint16_t>(body.size()));
+  return page::compress(body, body.size() * 7 / 8, page::Effort::quick, out) && out.size() < body.size();
+}
+
+Result<FrameReader> FrameReader::of_compressed(Slot first_slot, bool is_image, Bytes compressed_body) {
+  Decoder in(compressed_body);
+  const size_t size = in.get<uint16_t>();
+  auto room = std::make_unique_for_overwrite<char[]>(size);
+  const std::optional<Bytes> body = page::expand(in.rest(), {room.get(), size});
+  if (!in.ok() || !body || body->size() != size)
+    return error(Code::corrupt, "a frame of the file of pages cannot be decompressed");
+  FrameReader reader(first_slot, is_image, *body);
+  reader.expanded_ = std::move(room);
+  return reader;
+}
 
 Result<Fragment> FrameReader::find(Slot slot) {
   if (is_image_ && slot == slot_) return Fragment{FragmentKind::image, in_.rest()};
@@ -94,7 +119,7 @@ Result<std::vector<PageVersion>> Run::load_index(const Sectors& sectors, const L
   };
   const bool covers_all = versions.empty() || (!frames.empty() && frames[0].first_slot <= versions[0].slot);
   if (!in.ok() || !covers_all || !std::ranges::all_of(frames, is_inside) ||
-      !std::ranges::is_sorted(frames, {}, &Frame::first_slot)) {
+      !std::ranges::is_sorted(frames, {}, first_slot_of)) {
     return damaged_index();
   }
   // An extent that has fallen out of date is loaded anew, while a flush may still be reading its runs.
@@ -123,6 +148,7 @@ Result<FrameReader> Run::unwrap(const Frame& frame, const Sectors& sectors) cons
     return error(Code::corrupt, "a frame at offset {} of the file of pages fails its checksum",
                  file_offset(frame.offset));
   }
+  if (frame.is_compressed) return FrameReader::of_compressed(frame.first_slot, frame.is_image, in.rest());
   return FrameReader(frame.first_slot, frame.is_image, in.rest());
 }
 
@@ -145,7 +171,7 @@ Result<Bytes> Run::unwrap_index(const Sectors& sectors) const {
 }
 
 const Run::Frame* Run::frame_of(Slot slot) const {
-  return &*std::prev(std::ranges::upper_bound(frames_, slot, {}, &Frame::first_slot));
+  return &*std::prev(std::ranges::upper_bound(frames_, slot, {}, first_slot_of));
 }
 
 bool Run::holds(uint64_t offset, uint64_t size) const {

@@ -1,7 +1,7 @@
 // A Run is what one flush wrote for one extent: at most one fragment for each page, in the order of pages,
 // and then an index. Fragments are packed into frames, which are what is checksummed, indexed and read: an
 // image has a frame to itself, and redo shares one of a few KiB. Once its index is in memory a run never
-// changes, so any worker may read it.
+// changes, so any worker may read it. Beyond its first block, a frame is compressed if that saves enough.
 //   U1. A frame lies inside one block, so a page takes one disk read from each run that has it.
 //   U2. Every checksum covers the run's random id, and a frame's also its first slot. What a lost or
 //       misplaced write leaves behind is therefore found to be damaged, never mistaken for the page.
@@ -61,16 +61,21 @@ class Sectors {
   io::AlignedBuffer buffer_;
 };
 
+// Gives `out` the body of a frame in its compressed form. False if that would save too little.
+bool compress_frame(Bytes body, std::string& out);
+
 // Finds the fragments in a frame that has passed its checksum. It accepts any bytes.
 class FrameReader {
  public:
   FrameReader(Slot first_slot, bool is_image, Bytes body)
       : in_(body), slot_(first_slot), is_image_(is_image) {}
+  static Result<FrameReader> of_compressed(Slot first_slot, bool is_image, Bytes compressed_body);
 
-  // Slots must rise from call to call.
+  // Slots must rise from call to call. The fragment lasts as long as this reader and the frame.
   Result<Fragment> find(Slot slot);
 
  private:
+  std::unique_ptr<char[]> expanded_;
   Decoder in_;
   Slot slot_;
   bool is_image_;
@@ -83,7 +88,8 @@ class Run {
     uint32_t offset : 31;
     uint32_t is_image : 1;
     uint16_t size;
-    uint16_t first_slot;
+    uint16_t first_slot : 15;
+    uint16_t is_compressed : 1;  // Never up to 0.4.0.
   };
   static_assert(sizeof(Frame) == 8 && Plain<Frame>);
 

@@ -8,6 +8,7 @@ namespace {
 // A frame of redo takes at most this fraction of a block, 8 KiB, unless it has only one page. Larger frames
 // would make reads dearer, and smaller ones the indexes larger.
 constexpr size_t frames_per_block = 32;
+constexpr size_t frames_between_attempts = 8;
 
 }  // namespace
 
@@ -54,14 +55,37 @@ Status RunWriter::end_redo_frame() {
 }
 
 Status RunWriter::add_frame(Slot first_slot, bool is_image, Bytes body) {
+  const bool is_compressed = try_to_compress(body, is_image);
+  if (is_compressed) {
+    RETURN_IF_ERROR(pace_saved_bytes(body.size() - compressed_frame_.size()));
+    body = compressed_frame_;
+  }
   const size_t size = sizeof(uint32_t) + body.size();
-  CHECK(size <= UINT16_MAX);
+  CHECK(size <= UINT16_MAX && first_slot < 1U << 15);
   ASSIGN_OR_RETURN(const uint32_t offset, append(first_slot, body));
   frames_.push_back({.offset = offset,
                      .is_image = is_image,
                      .size = static_cast<uint16_t>(size),
-                     .first_slot = static_cast<uint16_t>(first_slot)});
+                     .first_slot = static_cast<uint16_t>(first_slot),
+                     .is_compressed = is_compressed});
   return {};
+}
+
+bool RunWriter::try_to_compress(Bytes body, bool is_image) {
+  // A run of up to a block takes one write in any case, and a large store makes thousands of those a second.
+  if (lease_.size_bytes() == 0) return false;
+  // An attempt that fails costs as much time as the rest of a flush, and neighbours tend to be alike.
+  size_t& plain_frames = is_image ? plain_images_in_a_row_ : plain_redo_frames_in_a_row_;
+  const bool is_worth_trying = plain_frames < 4 || plain_frames % frames_between_attempts == 0;
+  const bool is_compressed = is_worth_trying && compress_frame(body, compressed_frame_);
+  plain_frames = is_compressed ? 0 : plain_frames + 1;
+  return is_compressed;
+}
+
+// The pace also bounds the CPU time of a flush, and the traffic of a copy. Neither shrinks with the frames.
+Status RunWriter::pace_saved_bytes(size_t bytes) {
+  if ((unpaced_bytes_ += bytes) < lease_.file().block_bytes()) return {};
+  return pacer_.pace(std::exchange(unpaced_bytes_, 0));
 }
 
 Result<uint32_t> RunWriter::append(Slot slot, Bytes body) {

@@ -22,6 +22,8 @@ class RunWriter {
  private:
   Status end_redo_frame();
   Status add_frame(Slot first_slot, bool is_image, Bytes body);
+  bool try_to_compress(Bytes body, bool is_image);
+  Status pace_saved_bytes(size_t bytes);
   Result<uint32_t> append(Slot slot, Bytes body);
   Status write_block(size_t room_bytes);
 
@@ -30,6 +32,10 @@ class RunWriter {
   BlockFile::Lease lease_;
   std::string redo_frame_;
   Slot first_slot_of_redo_ = 0;
+  std::string compressed_frame_;
+  size_t plain_images_in_a_row_ = 0;
+  size_t plain_redo_frames_in_a_row_ = 0;
+  size_t unpaced_bytes_ = 0;
   std::string block_;
   io::Duration write_time_{};
   std::vector<Run::Frame> frames_;

@@ -29,7 +29,7 @@ std::string KeeperList::encode() const {
   std::string bytes;
   Encoder out(bytes);
   out.put(log_limit_bytes).put_sized(zone).put(applied);
-  for (const io::Address& keeper : keepers) log::encoding::write(out, keeper);
+  for (const io::Address& keeper : keepers) write_field(out, keeper);
   return bytes;
 }
 
@@ -39,30 +39,30 @@ Result<KeeperList> KeeperList::decode(Bytes bytes) {
       .log_limit_bytes = in.get<uint64_t>(), .zone = std::string(in.get_sized()), .applied = in.get<Lsn>()};
   if (list.log_limit_bytes == 0) in.fail();
   while (!in.at_end() && list.keepers.size() < max_stores) {
-    log::encoding::read(in, list.keepers.emplace_back());
+    read_field(in, list.keepers.emplace_back());
   }
   RETURN_IF_ERROR(in.finish("list of keepers"));
   return list;
 }
 
 std::string FleetView::encode() const {
-  std::string bytes = log::encode(own);
+  std::string bytes = encode_fields(own);
   Encoder out(bytes);
   out.put(extent_pages).put_sized(placement ? placement->encode() : "");
-  for (const Sighting& other : others) log::encoding::write(out, other);
+  for (const Sighting& other : others) write_field(out, other);
   return bytes;
 }
 
 Result<FleetView> FleetView::decode(Bytes bytes) {
   Decoder in(bytes);
   FleetView view;
-  log::encoding::read(in, view.own);
+  read_field(in, view.own);
   view.extent_pages = in.get<uint32_t>();
   if (const Bytes encoded = in.get_sized(); !encoded.empty()) {
     ASSIGN_OR_RETURN(Placement placement, Placement::decode(encoded));
     view.placement = std::make_shared<const Placement>(std::move(placement));
   }
-  while (!in.at_end()) log::encoding::read(in, view.others.emplace_back());
+  while (!in.at_end()) read_field(in, view.others.emplace_back());
   if (view.extent_pages == 0) in.fail();
   RETURN_IF_ERROR(in.finish("view of the page stores"));
   return view;
@@ -86,32 +86,32 @@ Result<LogReply> KeeperLink::fetch_log(const LogRequest& request, io::Deadline d
 
 Result<RedoReply> KeeperLink::next_redo(const RedoRequest& request, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const io::Message message,
-                   exchange(FleetMessage::fetch_redo, log::encode(request), deadline));
-  ASSIGN_OR_RETURN(RedoReply reply, log::decode<RedoReply>(message.payload, "excerpt of the log"));
+                   exchange(FleetMessage::fetch_redo, encode_fields(request), deadline));
+  ASSIGN_OR_RETURN(RedoReply reply, decode_fields<RedoReply>(message.payload, "excerpt of the log"));
   if (reply.lineage == lineage_.recent()) {
     reply.lineage = lineage_;
   } else {
     lineage_ = reply.lineage;
   }
   if (reply.has_more)
-    streamed_.emplace(FleetMessage::fetch_redo, log::encode(RedoRequest{reply.end, request.wanted}));
+    streamed_.emplace(FleetMessage::fetch_redo, encode_fields(RedoRequest{reply.end, request.wanted}));
   return reply;
 }
 
 Result<LogReply> KeeperLink::next_log(const LogRequest& request, io::Deadline deadline) {
   ASSIGN_OR_RETURN(const io::Message message,
-                   exchange(FleetMessage::fetch_log, log::encode(request), deadline));
-  ASSIGN_OR_RETURN(LogReply reply, log::decode<LogReply>(message.payload, "stretch of the log"));
+                   exchange(FleetMessage::fetch_log, encode_fields(request), deadline));
+  ASSIGN_OR_RETURN(LogReply reply, decode_fields<LogReply>(message.payload, "stretch of the log"));
   ASSIGN_OR_RETURN(const size_t checked, log::checked_groups_size(message.attachment));
   if (checked != message.attachment.size()) return error(Code::corrupt, "it has sent part of a group");
   reply.groups = message.attachment;
   if (reply.has_more)
-    streamed_.emplace(FleetMessage::fetch_log, log::encode(LogRequest{request.from + checked}));
+    streamed_.emplace(FleetMessage::fetch_log, encode_fields(LogRequest{request.from + checked}));
   return reply;
 }
 
 Result<KeeperList> KeeperLink::report(const StoreReport& report, io::Deadline deadline) {
-  ASSIGN_OR_RETURN(const Bytes reply, call(FleetMessage::report, log::encode(report), deadline));
+  ASSIGN_OR_RETURN(const Bytes reply, call(FleetMessage::report, encode_fields(report), deadline));
   return KeeperList::decode(reply);
 }
 

@@ -18,6 +18,7 @@ enum class FleetMessage : io::MessageType {
   settings,        // Empty, or a primary's SettingsRecord; answered by SettingsReport.
   fetch_log,       // LogRequest; answered by a stream of LogReply.
   backup_record,   // Where a backup ends, and its record for the archive; the answer is empty.
+  key_sample,      // Empty; answered by a sample of the node's master key (storage/common/key_sample.h).
 };
 
 struct RedoRequest {

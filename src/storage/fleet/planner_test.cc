@@ -321,7 +321,7 @@ TEST_F(Planning, APlacementFromBeforeThereWereIdsIsReadAndOneFromTheFutureIsRefu
       .put_vector(placement_.shards);
   for (Placement::Store store : placement_.stores) {
     if (store.identity.zone != "rack-3") store.identity.zone.append(1, '\0').append(bytes_of(Lsn{800}));
-    out.put_raw(log::encode(store.identity)).put(uint16_t{0});
+    out.put_raw(encode_fields(store.identity)).put(uint16_t{0});
   }
   EXPECT_EQ(must(Placement::decode(older)), placement_);
 

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 // A checkpoint costs three syncs and an edit of the manifest. While redo flows there is always something to
 // record, so one is taken only now and then, or to win this fraction of the log's limit or of the file.
 constexpr io::Duration usual_interval = 1s;
+constexpr io::Duration interval_in_a_hurry = 200ms;
 constexpr io::Duration longest_interval = 10s;
 constexpr uint64_t log_divisor = 32;
 constexpr uint64_t file_divisor = 100;
@@ -91,6 +92,7 @@ bool Checkpointer::lacks_only_ticks() const {
 bool Checkpointer::is_due() const {
   if (is_urgent()) return true;
   if (is_up_to_date()) return false;
+  if (io::now() < table_.hurry_until && io::now() - written_at_ >= interval_in_a_hurry) return true;
   const uint64_t log_won = table_.flushed() - report_.replay_from;
   return io::now() - written_at_ >= (is_awaited() ? usual_interval : longest_interval) ||
          log_won > options_.log_limit_bytes / log_divisor ||

@@ -45,6 +45,9 @@ constexpr uint64_t bytes_of_a_free_page = 64;
 constexpr uint64_t dead_pages_divisor = 4;
 constexpr double reclaiming_pressure = 0.2;
 
+constexpr double pressure_of_a_hurry = 0.6;
+constexpr io::Duration age_in_a_hurry = 500ms;
+
 constexpr size_t surveyed_extents_per_flush = 128;
 
 // The extents with the greatest positive scores, as many as one survey has to pay for.
@@ -151,6 +154,14 @@ FlushPlan tidy_up(std::span<const ExtentSurvey> extents, io::Duration idle) {
 
 double FlushPlan::bytes_per_second() const {
   return slowest_bytes_per_second * std::exp2(doublings_at_full_pressure * std::min(pressure, 1.0));
+}
+
+FlushPlan hurry(std::span<const ExtentSurvey> extents, const FlushPlan& usual) {
+  const auto lag = [](const ExtentSurvey& extent) {
+    return extent.age > age_in_a_hurry ? extent.lag_bytes : 0;
+  };
+  FlushPlan plan{.extents = best(extents, lag), .pressure = pressure_of_a_hurry};
+  return plan.extents.empty() || usual.pressure > plan.pressure ? usual : plan;
 }
 
 FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, const StoreOptions& options) {

@@ -51,5 +51,7 @@ struct FlushPlan {
 
 // `idle` is how long ago the log last grew.
 FlushPlan plan_flush(std::span<const ExtentSurvey> extents, io::Duration idle, const StoreOptions& options);
+// Before a restart: the oldest redo first, unless the usual plan is more pressing.
+FlushPlan hurry(std::span<const ExtentSurvey> extents, const FlushPlan& usual);
 
 }  // namespace spillway::storage

@@ -74,7 +74,9 @@ void Flusher::give_back_space() {
 bool Flusher::is_stalled() const { return io::now() - progressed_at_ > longest_time_without_progress; }
 
 FlushPlan Flusher::make_plan() const {
-  return plan_flush(survey(), io::now() - table_.last_applied_at(), options_);
+  const std::vector<ExtentSurvey> extents = survey();
+  const FlushPlan usual = plan_flush(extents, io::now() - table_.last_applied_at(), options_);
+  return io::now() < table_.hurry_until ? hurry(extents, usual) : usual;
 }
 
 std::vector<ExtentSurvey> Flusher::survey() const {

@@ -7,6 +7,7 @@
 // It is cut into the entries of one page.
 #include "storage/placement/placement.h"
 
+#include "base/formats.h"
 #include "log/protocol/encoding.h"
 #include "page/apply.h"
 #include "page/group_builder.h"
@@ -18,13 +19,13 @@ constexpr size_t entry_bytes = page::max_entry_bytes - 1;
 
 // The first format began with a position, and none is this large.
 constexpr uint64_t version_mark = uint64_t{0xffffffff} << 32;
-constexpr uint64_t format_version = 2;
+constexpr uint64_t format_version = formats::placement.version;
 
 void write_store(Encoder& out, const Placement::Store& store) {
   for (const std::string& name : {store.identity.address.host, store.identity.zone})
     out.put(static_cast<uint8_t>(name.size())).put_raw(name);
   out.put(store.identity.address.port).put(store.identity.role).put(store.id).put(store.upgraded_id);
-  for (const bool flag : {store.is_draining, store.is_awaited}) log::encoding::write(out, flag);
+  for (const bool flag : {store.is_draining, store.is_awaited}) write_field(out, flag);
 }
 
 Placement::Store read_store(Decoder& in) {
@@ -32,9 +33,9 @@ Placement::Store read_store(Decoder& in) {
   for (std::string* name : {&store.identity.address.host, &store.identity.zone})
     *name = in.get_raw(in.get<uint8_t>());
   store.identity.address.port = in.get<uint16_t>();
-  log::encoding::read(in, store.identity.role);
+  read_field(in, store.identity.role);
   for (NodeId* id : {&store.id, &store.upgraded_id}) *id = in.get<NodeId>();
-  for (bool* flag : {&store.is_draining, &store.is_awaited}) log::encoding::read(in, *flag);
+  for (bool* flag : {&store.is_draining, &store.is_awaited}) read_field(in, *flag);
   return store;
 }
 

@@ -11,9 +11,9 @@ Placement read_unversioned_placement(Decoder& in) {
   placement.shards = in.get_vector<Placement::Holders>();
   while (!in.at_end() && placement.stores.size() < max_stores) {
     Placement::Store& store = placement.stores.emplace_back();
-    log::encoding::read(in, store.identity);
-    log::encoding::read(in, store.is_draining);
-    log::encoding::read(in, store.is_awaited);
+    read_field(in, store.identity);
+    read_field(in, store.is_draining);
+    read_field(in, store.is_awaited);
     // In 0.2.0 a zero byte and a position could follow the zone, which told directories apart by their age.
     std::string& zone = store.identity.zone;
     zone.resize(std::min(zone.size(), zone.find('\0')));

@@ -16,11 +16,12 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/formats.h"
 
 namespace spillway::storage {
 namespace {
 
-constexpr uint32_t id_file_version = 1;
+constexpr uint32_t id_file_version = formats::store_id.version;
 
 struct IdFile {
   uint32_t checksum;  // Of the rest of the file, in every version.

@@ -58,7 +58,7 @@ Result<log::TimelinePoint> ask_for_point(io::Channel& channel, io::Deadline dead
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
   ASSIGN_OR_RETURN(const Reply reply, Reply::parse(message));
   RETURN_IF_ERROR(reply.refusal);
-  return log::decode<log::TimelinePoint>(reply.content, "point of a page store");
+  return decode_fields<log::TimelinePoint>(reply.content, "point of a page store");
 }
 
 std::string encode_request(RequestId id, Bytes request) {

@@ -105,7 +105,7 @@ void SettingsCoordinator::Keeper::call(Bytes record) {
   report.reset();
   const Result<Bytes> reply = link.call(FleetMessage::settings, record, io::after(longest_call));
   if (!reply.ok()) return;
-  if (auto decoded = log::decode<SettingsReport>(*reply, "settings"); decoded.ok())
+  if (auto decoded = decode_fields<SettingsReport>(*reply, "settings"); decoded.ok())
     report = *std::move(decoded);
 }
 
@@ -120,7 +120,7 @@ void SettingsCoordinator::ask_keepers() {
 }
 
 void SettingsCoordinator::tell_keepers() {
-  const std::string record = log::encode(record_);
+  const std::string record = encode_fields(record_);
   io::TaskGroup calls(environment_);
   for (auto& entry : keepers_) {
     const SettingsReport* const report = report_of(entry.first);
@@ -176,7 +176,7 @@ uint64_t SettingsCoordinator::median_limit() const {
 std::string SettingsCoordinator::text_to_sign(SettingsRecord record) const {
   record.signature.clear();
   std::string text = "spillway settings";
-  Encoder(text).put(cluster_).put_raw(log::encode(record));
+  Encoder(text).put(cluster_).put_raw(encode_fields(record));
   return text;
 }
 

@@ -33,6 +33,7 @@ class SettingsCoordinator {
 
   // It may be repeated. After a failure as unavailable, the change may still take effect.
   Result<LogSettings> change(const SettingsChange& change);
+  const LogSettings& settings() const { return record_.values; }  // As far as it knows them.
   // The rest of a sentence that begins with the primary's name. It is empty if all is well.
   std::string trouble() const;
 

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/checksum.h"
+#include "base/formats.h"
 #include "base/units.h"
 #include "log/protocol/encoding.h"
 #include "storage/common/small_file.h"
@@ -12,12 +13,12 @@
 namespace spillway::storage {
 namespace {
 
-constexpr uint32_t file_version = 1;
+constexpr uint32_t file_version = formats::log_settings.version;
 
 // In every version: a checksum of the rest, the version, and the record.
 std::string file_of(const SettingsRecord& record) {
   std::string rest;
-  Encoder(rest).put(file_version).put_raw(log::encode(record));
+  Encoder(rest).put(file_version).put_raw(encode_fields(record));
   std::string file;
   Encoder(file).put(crc32c(rest)).put_raw(rest);
   return file;
@@ -33,7 +34,7 @@ Result<SettingsRecord> read_settings(io::Disk& disk, const std::string& path) {
     return error(Code::invalid_argument, "{} has format version {}, and this program reads only version {}",
                  path, version, file_version);
   }
-  return log::decode<SettingsRecord>(in.rest(), "file of settings");
+  return decode_fields<SettingsRecord>(in.rest(), "file of settings");
 }
 
 }  // namespace

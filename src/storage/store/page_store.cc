@@ -20,6 +20,9 @@ constexpr uint64_t overdue_lag_percent = 75;
 constexpr io::Duration time_for_indexes_at_start = std::chrono::milliseconds(250);
 constexpr size_t extents_loaded_at_once = 4;
 
+constexpr uint64_t quickly_replayed_bytes = 16 * MiB;
+constexpr io::Duration time_to_stay_in_a_hurry = std::chrono::seconds(10);
+
 void load_indexes(io::Environment& environment, ExtentTable& table, io::Deadline deadline) {
   std::vector<ExtentId> waiting;
   for (const auto& [id, extent] : table.extents()) {
@@ -134,6 +137,19 @@ void PageStore::serve(io::ChannelServer& server) {
       worker, io::Service::page_peer, [this](io::Channel& channel) { service_.serve_peer(channel); },
       page_channel_limits);
   service_.sender().serve(server, io::Service::transfer_from_store, worker);
+}
+
+// The first round flushes the redo of a minute or more, and each further one only what came during the last.
+void PageStore::shorten_replay(io::Deadline deadline) {
+  table_->hurry_until = deadline + time_to_stay_in_a_hurry;
+  for (uint64_t last_lag = UINT64_MAX;;) {
+    const Lsn applied = table_->applied();
+    const uint64_t lag = applied - checkpointer_.last_report().replay_from;
+    if (lag <= quickly_replayed_bytes || lag > std::exchange(last_lag, lag) / 4 * 3) return;
+    while (checkpointer_.last_report().replay_from < applied) {
+      if (io::now() >= deadline || !io::sleep_for(interval_while_catching_up).ok()) return;
+    }
+  }
 }
 
 // An empty store finds nothing amiss with itself: it takes itself for one at the start of the log (S5).

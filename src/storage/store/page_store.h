@@ -33,6 +33,9 @@ class PageStore {
 
   void serve(io::ChannelServer& server);
 
+  // On its own worker. See Node::shorten_replay().
+  void shorten_replay(io::Deadline deadline);
+
   // Any thread may call these. Pausing the flusher is for drills: it is what a stalled disk does.
   void set_flusher_paused(bool paused) { flusher_.set_paused(paused); }
   StoreFigures figures() const;

@@ -135,6 +135,45 @@ TEST(PageStore, WithLittleBufferForEachExtentItWritesLittleForEachByteOfRedo) {
       options);
 }
 
+TEST(PageStore, RowsThatRepeatThemselvesTakeLessDisk) {
+  const auto written_for = [](bool compressible) {
+    double bytes = 0;
+    with_stores([&](SimulatedStores& stores) {
+      stores.model().set_compressible_values(compressible);
+      stores.store(0).set_flusher_paused(true);
+      for (PageId id{}; raw(id) < 160; id = id + 1) stores.append(stores.model().format(id, 100));
+      pass(1s);
+      stores.store(0).set_flusher_paused(false);
+      ASSERT_TRUE(stores.await_checkpoint(0));
+      bytes = stores.metric(0, "store_disk_written_bytes_total");
+      EXPECT_OK(stores.check_all_pages(0));
+    });
+    return bytes;
+  };
+  EXPECT_LT(written_for(true), written_for(false) * 2 / 3);
+}
+
+TEST(PageStore, CompressedAndPlainFramesGoThroughMergesRestartsAndCopies) {
+  StoreOptions options = SimulatedStores::small_options();
+  options.layout = {.extent_pages = 64, .block_bytes = 32 * KiB};  // So that redo, too, fills several blocks.
+  with_stores(
+      [](SimulatedStores& stores) {
+        for (int round = 0; round < 12; ++round) {
+          stores.model().set_compressible_values(round % 3 != 2);
+          stores.write(1500, 100);
+          stores.crash(0);
+          if (round % 6 == 5) stores.machine(0).disk().wipe();
+          ASSERT_OK(stores.start(0));
+          ASSERT_TRUE(stores.await_checkpoint(0));
+          ASSERT_OK(stores.check_all_pages(0));
+          stores.free_log();
+        }
+        EXPECT_GT(stores.metric(0, "store_copied_extents_total"), 0);
+        EXPECT_OK(stores.check_all_pages(1));
+      },
+      options);
+}
+
 TEST(PageStore, ItTakesRedoAndAnswersBeforeItHasReadAllItsIndexes) {
   with_stores([](SimulatedStores& stores) {
     stores.crash(1);

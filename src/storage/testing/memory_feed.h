@@ -31,6 +31,7 @@ class MemoryFeed final : public log::RedoFeed {
   // As a keeper does before a group that is too large to join the batch.
   void end_batch_here() { batch_ends_.insert(Lsn{log_.size()}); }
   void set_read_time(io::Duration time) { read_time_ = time; }
+  void set_batch_bytes(size_t bytes) { batch_bytes_ = bytes; }
   void free_up_to(Lsn position) { oldest_ = std::max(oldest_, position); }
   void admit(bool admitted) { admitted_ = admitted; }
   const log::StoreProgress& progress() const { return progress_; }
@@ -41,7 +42,7 @@ class MemoryFeed final : public log::RedoFeed {
     if (from < oldest_) return error(Code::not_found, "the log starts at {}", oldest_);
     if (!starts_.contains(from)) return error(Code::corrupt, "no group begins at {}", from);
     size_t end = raw(from);
-    while (end < log_.size() && end - raw(from) < batch_bytes) {
+    while (end < log_.size() && end - raw(from) < batch_bytes_) {
       end += load<page::GroupHeader>(&log_[end]).size;
       if (batch_ends_.contains(Lsn{end})) break;
     }
@@ -65,6 +66,7 @@ class MemoryFeed final : public log::RedoFeed {
   std::set<Lsn> starts_;
   std::set<Lsn> batch_ends_;
   Lsn oldest_{};
+  size_t batch_bytes_ = batch_bytes;
   io::Duration read_time_{};
   bool held_ = false;
   bool admitted_ = true;

@@ -116,7 +116,10 @@ std::string PageModel::finish_group() {
 }
 
 std::string PageModel::random_value() {
-  return std::string(random_.below(longest_value), static_cast<char>('a' + random_.below(26)));
+  std::string value(random_.below(longest_value), static_cast<char>('a' + random_.below(26)));
+  if (!has_compressible_values_)
+    std::ranges::generate(value, [this] { return static_cast<char>(noise_.next()); });
+  return value;
 }
 
 }  // namespace spillway::storage

@@ -12,7 +12,10 @@ namespace spillway::storage {
 
 class PageModel {
  public:
-  explicit PageModel(uint64_t seed) : random_(seed) {}
+  explicit PageModel(uint64_t seed) : random_(seed), noise_(~seed) {}
+
+  // From now on. Otherwise values are noise, so that a page takes its whole size on a disk.
+  void set_compressible_values(bool are_compressible) { has_compressible_values_ = are_compressible; }
 
   // Each returns one group, which is to go at end(). A page is formatted the first time.
   std::string change(PageId id);
@@ -43,6 +46,8 @@ class PageModel {
   std::string random_value();
 
   io::Random random_;
+  io::Random noise_;
+  bool has_compressible_values_ = false;
   page::GroupBuilder group_;
   Lsn end_{};
   std::map<PageId, page::Page> pages_;

@@ -69,11 +69,17 @@ Status SimulatedFleet::start(size_t node) {
   if (!member.machine->is_up()) member.machine->restart();
   ASSIGN_OR_RETURN(member.node,
                    member.machine->run([&] { return Node::start(*member.machine, member.options); }));
+  member.options.bequest.reset();
   return {};
 }
 
 void SimulatedFleet::stop(size_t node) {
   machine(node).run([&] { nodes_[node].node.reset(); });
+}
+
+void SimulatedFleet::stop_for_successor(size_t node) {
+  Member& member = nodes_[node];
+  member.options.bequest = member.machine->run([&] { return Node::bequeath(std::move(member.node)); });
 }
 
 void SimulatedFleet::crash(size_t node) {

@@ -35,6 +35,8 @@ class SimulatedFleet {
   size_t add_keeper();
   Status start(size_t node);
   void stop(size_t node);
+  // As in an upgrade. The next start() inherits its vote.
+  void stop_for_successor(size_t node);
   void crash(size_t node);
   // Crashes the primary once its log is durable, and starts another after the `vacancy`.
   void fail_over(io::Duration vacancy = {});

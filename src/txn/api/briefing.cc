@@ -7,12 +7,12 @@ namespace {
 
 template <typename... Fields>
 void write_fields(Encoder& out, const Fields&... fields) {
-  (log::encoding::write(out, fields), ...);
+  (write_field(out, fields), ...);
 }
 
 template <typename... Fields>
 void read_fields(Decoder& in, Fields&... fields) {
-  (log::encoding::read(in, fields), ...);
+  (read_field(in, fields), ...);
 }
 
 void write_members(Encoder& out, const std::vector<memory::Member>& nodes) {

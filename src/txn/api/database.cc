@@ -14,7 +14,8 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
                                                                std::unique_ptr<Backend> backend,
                                                                const DatabaseOptions& options,
                                                                const Limits& limits, io::Deadline deadline,
-                                                               std::shared_ptr<pool::PoolState> inherited) {
+                                                               std::shared_ptr<pool::PoolState> inherited,
+                                                               std::shared_ptr<memory::Segment> carried) {
   auto parts = std::make_unique<DatabaseParts>();
   const Epoch epoch = backend->epoch();
   log::Tail& tail = backend->tail();
@@ -24,6 +25,7 @@ Result<std::unique_ptr<Database>> txn::DatabaseParts::assemble(io::Environment& 
                                        .lineage = parts->backend->lineage(),
                                        .cache_bytes = options.local_cache_bytes,
                                        .inherited = std::move(inherited),
+                                       .carried = std::move(carried),
                                        .directory = limits.directory};
   parts->pool = std::make_unique<pool::BufferPool>(environment, tail, parts->backend->pages(), pool_options);
   parts->pool->hold_refill(options.guards_first_tree);

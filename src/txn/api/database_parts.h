@@ -18,12 +18,14 @@ struct DatabaseParts {
   // It starts with what the follower has, if that can hand it over.
   static Result<std::unique_ptr<Database>> open(io::Environment& environment, const DatabaseOptions& options,
                                                 const Limits& limits, io::Deadline deadline,
-                                                Follower* follower = nullptr);
+                                                Follower* follower = nullptr,
+                                                std::shared_ptr<memory::Segment> carried = {});
   static Result<std::unique_ptr<Database>> assemble(io::Environment& environment,
                                                     std::unique_ptr<Backend> backend,
                                                     const DatabaseOptions& options, const Limits& limits,
                                                     io::Deadline deadline,
-                                                    std::shared_ptr<pool::PoolState> inherited = {});
+                                                    std::shared_ptr<pool::PoolState> inherited = {},
+                                                    std::shared_ptr<memory::Segment> carried = {});
 
   // All but what the cluster decides: the standby's memory nodes and its rivals.
   static Briefing brief(Database& database, io::Environment& environment, bool with_opening,
@@ -38,6 +40,7 @@ struct DatabaseParts {
   static storage::SharedPlacement placement_of(const Database& database) {
     return database.parts_->backend->placement();
   }
+  static pool::BufferPool& pool_of(Database& database) { return *database.parts_->pool; }
   static Engine& engine_of(Database& database) { return *database.parts_->engine; }
 
   // Takes the log as open() does, but only for release_without_engine() of txn/repair/release.h.

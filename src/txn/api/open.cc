@@ -108,12 +108,14 @@ Result<txn::Release> txn::DatabaseParts::release_page(io::Environment& environme
 Result<std::unique_ptr<Database>> txn::DatabaseParts::open(io::Environment& environment,
                                                            const DatabaseOptions& options,
                                                            const Limits& limits, io::Deadline deadline,
-                                                           Follower* follower) {
+                                                           Follower* follower,
+                                                           std::shared_ptr<memory::Segment> carried) {
   ASSIGN_OR_RETURN(std::unique_ptr<Backend> backend, take_over(environment, options, deadline));
   std::shared_ptr<pool::PoolState> inherited;
   if (follower != nullptr)
     inherited = follower->hand_over(backend->lineage().current(), backend->tail().start());
-  return assemble(environment, std::move(backend), options, limits, deadline, std::move(inherited));
+  return assemble(environment, std::move(backend), options, limits, deadline, std::move(inherited),
+                  std::move(carried));
 }
 
 Result<std::unique_ptr<Database>> Database::open(io::Environment& environment, const DatabaseOptions& options,

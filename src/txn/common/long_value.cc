@@ -1,7 +1,5 @@
 #include "txn/common/long_value.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/units.h"
+#include "page/compression.h"
 
 namespace spillway::txn {
 namespace {
@@ -134,22 +133,16 @@ Result<bool> append_part(Bytes key, StoredPart part, ReadChunk read_chunk, std::
     return true;
   }
   const size_t start = out.size();
-  const int bytes = static_cast<int>(part.header.bytes);
-  out.resize(start + bytes);
-  return LZ4_decompress_safe(part.stored.data(), out.data() + start, static_cast<int>(part.stored.size()),
-                             bytes) == bytes;
+  out.resize(start + part.header.bytes);
+  const std::optional<Bytes> expanded = page::expand(part.stored, std::span(out).subspan(start));
+  return expanded && expanded->size() == part.header.bytes;
 }
 
 // Gives the bytes themselves, unless it can save a quarter of them.
 Bytes compress_part(Bytes bytes, std::forward_list<std::string>& buffers) {
   if (bytes.size() > most_compressed_part_bytes) return bytes;
-  // It is too large for a task's stack. One for each thread will do, since this never suspends.
-  static constinit thread_local LZ4_stream_t state{};
-  std::string& buffer = buffers.emplace_front(bytes.size() * 3 / 4, '\0');
-  const int size =
-      LZ4_compress_fast_extState(&state, bytes.data(), buffer.data(), static_cast<int>(bytes.size()),
-                                 static_cast<int>(buffer.size()), /*acceleration=*/1);
-  return size > 0 ? Bytes(buffer.data(), size) : bytes;
+  std::string& buffer = buffers.emplace_front();
+  return page::compress(bytes, bytes.size() * 3 / 4, page::Effort::usual, buffer) ? Bytes(buffer) : bytes;
 }
 
 Outline cut_into_parts(Bytes value, const ValueLayout* layout, const Outline& old, PartSet unchanged,

@@ -64,7 +64,10 @@ void Context::close() {
     further_trees_.clear();
   }
   is_open_ = false;
-  has_locked_ = false;
+  if (kind_ && has_locked()) engine_.contention_limiter().learn(*kind_, locks_taken_);
+  kind_.reset();
+  admission_.reset();
+  locks_taken_ = 0;
 }
 
 Status Context::enter() {

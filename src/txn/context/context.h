@@ -94,8 +94,17 @@ class Context {
   // ---- Other transactions
 
   // It has, or is about to have, a lock for which others may queue.
-  void note_lock() { has_locked_ = true; }
-  bool has_locked() const { return has_locked_; }
+  void note_lock() { ++locks_taken_; }
+  bool has_locked() const { return locks_taken_ > 0; }
+  // CL3 in engine/contention_limiter.h. Only a transaction's first kind counts.
+  void note_kind(TransactionKind kind) {
+    if (!kind_ && is_open_) kind_ = kind;
+  }
+  bool would_make_batch(TransactionKind kind) {
+    return !kind_ && engine_.contention_limiter().is_batch(kind);
+  }
+  // Null unless it counts as a batch.
+  std::unique_ptr<ContentionLimiter::Place>& admission() { return admission_; }
 
   Status conflict(std::string_view reason);
 
@@ -119,7 +128,8 @@ class Context {
   Engine& engine_;
   TransactionOptions options_;
   bool is_open_ = false;
-  bool has_locked_ = false;
+  size_t locks_taken_ = 0;
+  std::optional<TransactionKind> kind_;
   Gate gate_;
   Interrupt interrupt_;
   uint64_t transaction_number_ = 1;
@@ -127,6 +137,7 @@ class Context {
   absl::flat_hash_map<TreeId, TreeHandle> further_trees_;  // Of this transaction, once it uses all of those.
   std::vector<std::shared_ptr<TreeLock>> external_locks_;  // They must outlive the holds on them.
   const LockerLoan locker_;
+  std::unique_ptr<ContentionLimiter::Place> admission_;
   WriteSet writes_;
   RowLocker row_locker_;
   ReadSet reads_;

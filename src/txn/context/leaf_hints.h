@@ -20,6 +20,8 @@ class LeafHints {
     PageId leaf;
   };
 
+  bool empty() const { return hints_.empty(); }
+
   // Once it is full, each takes the place of the oldest.
   void add(RowName row, PageId leaf) {
     if (hints_.empty()) first_added_at_ = io::recent_time();

@@ -15,6 +15,7 @@ Engine::Engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& 
       pool_(pool),
       memory_(limits_.all_write_sets_bytes),
       batch_limiter_(environment.worker_count()),
+      contention_limiter_(environment.worker_count()),
       locks_(limits_.write_set_bytes / least_bytes_of_a_write, environment.random(), tail),
       snapshots_(tail),
       cache_space_(environment.disk(), options.temporary_directory),
@@ -85,6 +86,7 @@ void Engine::report(MetricsVisitor& visitor) const {
   visitor.gauge("trees_to_free", "Discarded trees whose pages are not free yet",
                 static_cast<double>(store_->discarded_count()));
   locks_.report(visitor);
+  contention_limiter_.report(visitor);
   history_.report(visitor);
   folder_->report(visitor);
   forest_->report(visitor);

@@ -12,6 +12,7 @@
 #include "pool/buffer_pool.h"
 #include "txn/common/limits.h"
 #include "txn/engine/batch_limiter.h"
+#include "txn/engine/contention_limiter.h"
 #include "txn/engine/large_write_sets.h"
 #include "txn/history/cache_file.h"
 #include "txn/history/hot_leaf_copier.h"
@@ -65,6 +66,7 @@ class Engine {
   MemoryBudget& memory() { return memory_; }
   LargeWriteSets& large_write_sets() { return large_write_sets_; }
   BatchLimiter& batch_limiter() { return batch_limiter_; }
+  ContentionLimiter& contention_limiter() { return contention_limiter_; }
   LockManager& locks() { return locks_; }
   Snapshots& snapshots() { return snapshots_; }
   RecentErasures& recent_erasures() { return recent_erasures_; }
@@ -113,6 +115,7 @@ class Engine {
   MemoryBudget memory_;
   LargeWriteSets large_write_sets_{memory_};
   BatchLimiter batch_limiter_;
+  ContentionLimiter contention_limiter_;
   LockManager locks_;
   Snapshots snapshots_;
   RecentErasures recent_erasures_;

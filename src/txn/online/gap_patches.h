@@ -5,7 +5,7 @@
 //        page, as on a memory node that was away when the gap was found.
 //   GP3. A long row is left out if one of its chunks is missing or doubtful, or if the row is doubtful and
 //        cannot vouch for its chunks. It might be a mix of two versions.
-//   GP4. The keys of a leaf that has failed a proof are doubtful even where a cache still serves them. They are
+//   GP4. The keys of a quarantined leaf are doubtful even where a cache still serves them. They are
 //        kept as statements read them now, or else become a gap that stays empty.
 #pragma once
 

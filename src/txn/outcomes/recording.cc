@@ -19,6 +19,7 @@ void require_outcome(Transaction& transaction) {
 
 Status record_outcome_now(Transaction& transaction) {
   const auto refusal = MemoryRefusal::forbidden();
+  require_outcome(transaction);
   return Housekeeping::session_of(transaction).committer().place_outcome_alone().status();
 }
 

@@ -15,7 +15,7 @@ void set_outcome_source(Transaction& transaction, OutcomeRow* source);
 void require_outcome(Transaction& transaction);
 
 // Call it before a statement does something that must not be done twice, apart from its own transaction. The row
-// takes its place in the log now, and so survives whenever a later commit does.
+// takes its place in the log now, and so survives whenever a later commit does. Its own commit writes it again.
 Status record_outcome_now(Transaction& transaction);
 
 }  // namespace spillway::txn

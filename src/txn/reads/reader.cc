@@ -388,12 +388,20 @@ bool Reader::await_leaves(std::span<btree::KeyFetch> keys, Arrival arrival) {
   // A short commit is quickest with its leaves at hand.
   const bool bypasses_cache =
       arrival == Arrival::await_to_change && keys.size() > btree::ShortBatch::max_mutations;
-  if (bypasses_cache && !uncached_rows_) uncached_rows_ = std::make_unique<pool::UncachedRows>();
-  if (bypasses_cache) uncached_rows_->begin_list(keys.size());
+  const auto make_room = [this](size_t rows) -> pool::UncachedRows& {
+    if (!uncached_rows_) uncached_rows_ = std::make_unique<pool::UncachedRows>();
+    uncached_rows_->begin_list(rows);
+    return *uncached_rows_;
+  };
+  if (bypasses_cache) make_room(keys.size());
+  has_uncached_batch_ |= bypasses_cache;
   const auto await = [&] {
     const io::ExpectedInBatch about_to_commit(keys.size() <= usual_fetched_keys);
-    context_.prefetcher().await_keys(keys, io::recent_time() + longest_wait_for_hints,
-                                     bypasses_cache ? uncached_rows() : nullptr);
+    const io::Deadline deadline = io::recent_time() + longest_wait_for_hints;
+    // A further list would push out the rows of a batch.
+    if (has_uncached_batch_ || io::is_long_work())
+      return context_.prefetcher().await_keys(keys, deadline, bypasses_cache ? uncached_rows() : nullptr);
+    context_.prefetcher().await_keys(keys, deadline, make_room);
   };
   const auto has_stopped = [](const btree::KeyFetch& key) {
     return key.is_missing && key.leaf == btree::no_hint;
@@ -415,6 +423,20 @@ bool Reader::await_leaves(std::span<btree::KeyFetch> keys, Arrival arrival) {
   return was_missing;
 }
 
+// With one snapshot for the transaction, a wait after it would turn into conflicts.
+bool Reader::enter_as_batch() {
+  std::unique_ptr<ContentionLimiter::Place>& place = context_.admission();
+  if (place) return false;
+  place =
+      std::make_unique<ContentionLimiter::Place>(context_.engine().contention_limiter(), context_.locker());
+  if (context_.has_locked() || snapshot_) {  // CL4.
+    place->take_at_once();
+    return false;
+  }
+  place->await(context_.interrupt(), [this] { return context_.locks().is_waited_for(context_.locker()); });
+  return true;
+}
+
 bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
   // Others would queue for our rows while we slept until the turn's batch ran, and a few keys gain less.
   if (context_.has_locked() && keys.size() <= usual_fetched_keys) {
@@ -425,13 +447,18 @@ bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
   const auto is_for_writing = [](const TreeHold& hold) { return hold.mode == TreeMode::write; };
   if (io::is_long_work()) {
     batch_place_.leave();
-  } else if (keys.size() >= keys_of_a_limited_batch && arrival != Arrival::leave && !context_.has_locked() &&
+  } else if (keys.size() >= keys_of_a_limited_batch && arrival != Arrival::leave &&
              std::ranges::any_of(context_.locker().trees, is_for_writing)) {
-    batch_place_.enter(context_.engine().batch_limiter(), context_.interrupt());
+    enter_as_batch();
+    if (!context_.has_locked()) {
+      context_.admission()->set_queued(true);
+      batch_place_.enter(context_.engine().batch_limiter(), context_.interrupt());
+      context_.admission()->set_queued(false);
+    }
   }
   // One alone has nothing to overlap with.
   const auto leads_on = [](const TreeKey& key) { return key.leads_to.has_value(); };
-  if (arrival == Arrival::leave || std::ranges::count_if(keys, leads_on) <= 1)
+  if (arrival == Arrival::leave || keys.size() == 1 || std::ranges::none_of(keys, leads_on))
     return fetch_leaves_of(keys, arrival);
   const bool was_missing = fetch_leaves_of(keys, Arrival::await);
   return fetch_keys_led_to(keys) || was_missing;
@@ -527,6 +554,10 @@ void Reader::end_views_after(Step step) {
   update_pin();
 }
 
+void Reader::drop_rows_without_hints() {
+  if (uncached_rows_ && context_.leaf_hints().empty()) uncached_rows_.reset();
+}
+
 void Reader::end_transaction() {
   for (ReadView* view : live_views_) view->end();
   live_views_.clear();
@@ -537,7 +568,8 @@ void Reader::end_transaction() {
   }
   erased_keys_.reset();
   fetched_keys_.reset();
-  uncached_rows_.reset();
+  if (std::exchange(has_uncached_batch_, false)) uncached_rows_.reset();
+  drop_rows_without_hints();
   batch_place_.leave();
   past_layouts_.clear();
   snapshot_.reset();

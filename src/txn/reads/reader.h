@@ -131,6 +131,8 @@ class Reader {
   bool prefetch(TreeId tree, Bytes key);
   enum class Arrival : uint8_t { leave, await, await_to_change };
   bool prefetch(std::span<const TreeKey> keys, Arrival arrival);
+  // Takes a place with the ContentionLimiter. Tells whether that may have waited.
+  bool enter_as_batch();
   // Before a wait for another transaction, or for the client.
   void leave_batch_place() { batch_place_.leave(); }
   // For the keys that were prefetched together with this one, and came after it.
@@ -154,6 +156,9 @@ class Reader {
   void list_steps_of_views(std::vector<Step>& steps) const;
   void end_views_after(Step step);
   void end_transaction();
+  // Between transactions. Rows that a pipeline has fetched past the cache last as long as their leaves' hints, and for
+  // the same reasons (txn/context/leaf_hints.h).
+  void drop_rows_without_hints();
 
  private:
   struct PastLayout {
@@ -200,6 +205,7 @@ class Reader {
   bool has_used_caches_ = false;
   BatchLimiter::Place batch_place_;
   std::unique_ptr<pool::UncachedRows> uncached_rows_;
+  bool has_uncached_batch_ = false;  // Such rows are many, and are for this transaction alone.
   class FetchedKeys;
   std::unique_ptr<FetchedKeys> fetched_keys_;
   std::unique_ptr<ChangedKeys> erased_keys_;  // Since the view that was asked last. Few transactions need it.

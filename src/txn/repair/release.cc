@@ -132,6 +132,22 @@ Status note_unproven_release(btree::Forest& forest, btree::TreeName tree, Conten
   return {};
 }
 
+// For a page of the list of trees or of the first tree.
+Result<Release> release_from_cache(btree::Forest& forest, PageId id, bool is_proof_waived) {
+  const auto page = std::make_unique<page::Page>();
+  RETURN_IF_ERROR(btree::read_best_copy(forest.workshop(), id, *page, unhurried));
+  if (page->is_quarantined()) return Release{needs_no_engine};
+  if (page->is_leaf() && !is_proof_waived) {
+    return refusal(id,
+                   "the catalog or the list of trees. A cache has it, but the primary's memory may have "
+                   "damaged a definition, a user's rights or a sequence there",
+                   true);
+  }
+  const Status rewritten = btree::rewrite_sound_copy(forest.workshop(), id, unhurried);
+  if (rewritten.is(Code::corrupt)) return Release{needs_no_engine};
+  return once_durable(forest, rewritten, page->is_leaf() ? taken_from_cache : rebuilt);
+}
+
 Result<Release> release_in_forest(btree::Forest& forest, PageId id, bool is_proof_waived) {
   ASSIGN_OR_RETURN(const bool is_needed, btree::is_quarantined(forest.workshop(), id, unhurried));
   if (!is_needed) return not_quarantined(id);
@@ -170,7 +186,7 @@ Status free_all_strays(Engine& engine) {
   return await_log(engine.forest());
 }
 
-Result<Release> release_with_engine(Engine& engine, PageId id) {
+Result<Release> release_with_engine(Engine& engine, PageId id, bool is_proof_waived) {
   btree::Forest& forest = engine.forest();
   ASSIGN_OR_RETURN(const bool is_needed, btree::is_quarantined(forest.workshop(), id, unhurried));
   if (Allocator::is_own_page(id)) {
@@ -203,8 +219,7 @@ Result<Release> release_with_engine(Engine& engine, PageId id) {
     if (entry == entries.end()) return Release{discarded};
     if (entry->tree != first_tree) return Release{needs_new_tree, entry->tree};
   }
-  const Status rewritten = btree::rewrite_sound_copy(forest.workshop(), id, unhurried);
-  return rewritten.is(Code::corrupt) ? Release{needs_no_engine} : once_durable(forest, rewritten, rebuilt);
+  return release_from_cache(forest, id, is_proof_waived);
 }
 
 Result<Release> release_without_engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool,

@@ -20,6 +20,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/formats.h"
 #include "base/memory_account.h"
 #include "base/preload.h"
 #include "io/tasks/task.h"
@@ -28,6 +29,7 @@ namespace spillway::txn {
 namespace {
 
 constexpr Bytes present_format = "2";
+static_assert(formats::list_of_trees.version == 2);
 
 std::string note_key(Note note) { return base_key(TreeId{}) + static_cast<char>(note); }
 

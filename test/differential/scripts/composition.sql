@@ -26,7 +26,7 @@ SELECT source, (SELECT name FROM account WHERE id = source), count(*) FROM trans
 SELECT (SELECT name FROM account WHERE id = target) FROM transfer GROUP BY source
 SELECT (SELECT a.amount FROM account a LIMIT 1) FROM transfer a
 SELECT (SELECT a.nothing FROM transfer) FROM account a
-SELECT (SELECT max(a.id) FROM transfer) FROM account a -- 0A000
+SELECT (SELECT max(a.id) FROM transfer) FROM account a
 SELECT * FROM account a, generate_series(1, a.id)
 UPDATE account SET balance = balance + coalesce((SELECT sum(amount) FROM transfer WHERE target = account.id), 0) RETURNING *
 INSERT INTO account SELECT n, 0 FROM generate_series(5, 8) AS n WHERE NOT EXISTS (SELECT FROM account WHERE id = n) RETURNING id

@@ -114,7 +114,7 @@ Status Backups::run_restored_cluster() {
                                      .log_limit_bytes = 1 * MiB,
                                      .layout = cluster_.layout()};
   ASSIGN_OR_RETURN(const backup::RestorePoint point, restore(options));
-  machine_.set_credentials({});
+  machine_.set_credentials({.master_key = machine_.credentials().master_key});
   RETURN_IF_ERROR(storage::Node::create(machine_, options, {options.listen}, point.position));
   ASSIGN_OR_RETURN(const std::unique_ptr<storage::Node> node, storage::Node::start(machine_, options));
   const DatabaseOptions database_options{.cluster = restored_cluster,

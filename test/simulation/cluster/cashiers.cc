@@ -33,6 +33,24 @@ std::string call_of(std::string_view statement, const std::vector<std::string>& 
   return pgwire::bind_message("", statement, parameters) + pgwire::execute_message();
 }
 
+// One by one, each comes first under other names, so that the gateway may answer for the name that is used.
+std::vector<std::string> preparations(bool one_by_one) {
+  std::vector<std::pair<std::string, std::string_view>> statements{{"begin", "BEGIN"}, {"commit", "COMMIT"}};
+  for (size_t step = 0; step < statements_of_a_payment.size(); ++step)
+    statements.emplace_back(fmt::to_string(step), statements_of_a_payment[step]);
+  std::vector<std::string> requests(one_by_one ? 0 : 1);
+  for (const auto& [name, text] : statements) {
+    if (!one_by_one) {
+      requests.front() += pgwire::parse_message(name, text);
+      continue;
+    }
+    for (const std::string_view suffix : {"a", "b", "c", ""})
+      requests.push_back(pgwire::parse_message(fmt::format("{}{}", name, suffix), text));
+  }
+  for (std::string& request : requests) request += pgwire::frame('S');
+  return requests;
+}
+
 }  // namespace
 
 Cashiers::Cashiers(io::Simulation& simulation, Gateways& gateways, Bank& bank, Tally& tally)
@@ -80,14 +98,11 @@ Result<Cashiers::Till> Cashiers::open_till(io::Random& random) {
   const NodeMachine& gateway = gateways_.any(random);
   ASSIGN_OR_RETURN(pgwire::TestClient connection, connect(gateway));
   Till till{std::move(connection), ++tills_, &gateway == &gateways_.mortal()};
-  std::string preparations =
-      pgwire::parse_message("begin", "BEGIN") + pgwire::parse_message("commit", "COMMIT");
-  for (size_t step = 0; step < statements_of_a_payment.size(); ++step)
-    preparations += pgwire::parse_message(fmt::to_string(step), statements_of_a_payment[step]);
-  for (const std::string& request :
-       {pgwire::query_message(fmt::format("SET application_name = 'till{}'", till.id)),
-        preparations + pgwire::frame('S'),
-        pgwire::query_message(fmt::format("INSERT INTO tills VALUES ({}, 0, 0)", till.id))}) {
+  std::vector<std::string> requests = preparations(/*one_by_one=*/till.id % 2 == 0);
+  requests.insert(requests.begin(),
+                  pgwire::query_message(fmt::format("SET application_name = 'till{}'", till.id)));
+  requests.push_back(pgwire::query_message(fmt::format("INSERT INTO tills VALUES ({}, 0, 0)", till.id)));
+  for (const std::string& request : requests) {
     till.connection.send(request);
     ASSIGN_OR_RETURN(const std::string replies, await_replies(till));
     if (is_wrong_error(replies, "none")) bank_.model().violate("CA1: a till was opened with " + replies);

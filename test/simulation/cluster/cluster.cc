@@ -4,6 +4,7 @@
 #include "cluster/node/database_role.h"
 #include "cluster/node/simple_roles.h"
 #include "io/one_time_flag.h"
+#include "io/testing/master_keys.h"
 
 namespace spillway::simulation {
 namespace {
@@ -47,8 +48,10 @@ Cluster::~Cluster() {
 cli::Access Cluster::access() const { return {.cluster = cluster_id, .etcd = {etcd_.address()}}; }
 
 void Cluster::give_credentials(io::Machine& machine, io::Principal principal) const {
-  if (setup_.has_secret)
-    machine.set_credentials({.keyring = io::Keyring::derive("the simulation's secret", principal)});
+  io::Credentials credentials;
+  if (setup_.has_secret) credentials.keyring = io::Keyring::derive("the simulation's secret", principal);
+  if (setup_.is_encrypted) credentials.master_key = io::fixed_master_key("1");
+  machine.set_credentials(credentials);
 }
 
 storage::Layout Cluster::layout() const {

@@ -210,6 +210,14 @@ std::vector<Scenario::Fault> Scenario::faults_of_backup_servers() {
 std::vector<Scenario::Fault> Scenario::commands() {
   return {
       {"switch over", 3, [](Scenario& run) { run.operator_.switch_over(); }},
+      {"restart all nodes in place", 3,
+       [](Scenario& run) {
+         cli::UpgradeOptions options{.time_limit_s = 3};
+         for (NodeMachine* node : run.cluster_.nodes()) {
+           if (node->role() == nullptr) options.excused.push_back(node->name());
+         }
+         run.operator_.switch_version(options);
+       }},
       {"verify", 1, [](Scenario& run) { run.operator_.verify(); }},
       {"take a backup", 5, [](Scenario& run) { run.backups_.begin(); }},
       {"restart the machine that takes backups", 2, [](Scenario& run) { run.backups_.restart_machine(); }},

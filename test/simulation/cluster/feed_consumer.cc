@@ -59,9 +59,15 @@ Status SqlClients::copy_wallets(Session& session) {
                                 "BEGIN ISOLATION LEVEL REPEATABLE READ"})
     RETURN_IF_ERROR(run(session, statement).status());
   const Status made = run(session, "CREATE_REPLICATION_SLOT books LOGICAL pgoutput USE_SNAPSHOT", false,
-                          session.has_slot_in_doubt ? "42710" : "none")
+                          session.slots_in_doubt > 0 ? "42710" : "none")
                           .status();
-  session.has_slot_in_doubt = made.is(Code::outcome_unknown) || (session.has_slot_in_doubt && !made.ok());
+  if (made.ok()) {
+    session.slots_in_doubt = 0;
+  } else if (made.is(Code::outcome_unknown)) {
+    ++session.slots_in_doubt;
+  } else if (session.slots_in_doubt > 0 && made.message().find("42710") != std::string::npos) {
+    --session.slots_in_doubt;
+  }
   RETURN_IF_ERROR(made);
   RETURN_IF_ERROR(
       read(session, nobody, "SELECT id, writer, balance FROM wallets; COMMIT", setup_.wallets, &replica)

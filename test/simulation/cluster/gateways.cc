@@ -1,5 +1,6 @@
 #include "gateways.h"
 
+#include "base/readings.h"
 #include "cluster/node/gateway_role.h"
 
 namespace spillway::simulation {
@@ -31,6 +32,14 @@ Gateways::Gateways(io::Simulation& simulation, const Setup& setup, const Cluster
 
 Gateways::~Gateways() {
   for (NodeMachine& gateway : all_) gateway.crash();
+}
+
+uint64_t Gateways::answered_parses() {
+  uint64_t count = 0;
+  for (NodeMachine& gateway : all_) {
+    if (gateway.role() != nullptr) count += Readings(*gateway.role()).level("gateway_answered_parses_total");
+  }
+  return count;
 }
 
 void Gateways::heal() {

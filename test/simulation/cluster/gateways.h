@@ -17,6 +17,7 @@ class Gateways {
   NodeMachine& any(io::Random& random) { return all_[random.below(all_.size())]; }
   NodeMachine& mortal() { return all_.back(); }
   void heal();
+  uint64_t answered_parses();  // Since each last started.
 
  private:
   io::SimulatedNetwork& network_;

@@ -19,8 +19,30 @@ void NodeMachine::start_if_down() {
 }
 
 Status NodeMachine::run() {
-  if (!machine_.is_up()) return {};
+  cluster::Bequest bequest;
+  programs_.start_afresh(settings_.cluster, name());
+  while (machine_.is_up()) {
+    const Status status = run_program(bequest);
+    if (io::is_cancelled() || is_stopping_) return status;
+    if (!status.ok() && programs_.record().is_on_trial()) {
+      programs_.start_afresh(settings_.cluster, name());  // As the guard of the trial does.
+      bequest = {.memory = bequest.memory};
+    } else if (!status.ok() || !programs_.finish_switch()) {
+      return status;
+    }
+  }
+  return {};
+}
+
+Status NodeMachine::run_program(cluster::Bequest& bequest) {
+  const std::string directory =
+      record().kind == cluster::NodeKind::storage || record().kind == cluster::NodeKind::database ? "/data"
+                                                                                                  : "";
+  RETURN_IF_ERROR(programs_.check_starts());
+  machine_.versions().final = first_cluster_version;
+  RETURN_IF_ERROR(cluster::adopt_final_version(machine_, directory, programs_.running()));
   cluster::NodeSettings settings = settings_;
+  settings.bequest = bequest;
   std::optional<memory::LyingProxy> liar;
   if (lie_) {
     settings.self.address.port += 100;
@@ -29,10 +51,23 @@ Status NodeMachine::run() {
   }
   ASSIGN_OR_RETURN(const std::unique_ptr<cluster::Role> role, start_role_(machine_, settings));
   ASSIGN_OR_RETURN(auto listener, machine_.network().listen(record().monitor));
-  const cluster::Presence presence(machine_, settings_, *role, std::move(listener));
+  std::optional<cluster::Upgrader> upgrader;
+  if (takes_part_in_upgrades(record().kind))
+    upgrader.emplace(machine_, settings_, directory, programs_.record(), *role, programs_);
+  std::optional<cluster::Presence> presence(std::in_place, machine_, settings_, *role, std::move(listener),
+                                            upgrader ? &*upgrader : nullptr);
   role_ = role.get();
-  if (told_to_stop_.wait_until(io::no_deadline, [this] { return is_stopping_; }).ok()) role->retire();
+  ++runs_;
+  const Status told =
+      told_to_stop_.wait_until(io::no_deadline, [this] { return is_stopping_ || programs_.is_switch_due(); });
+  if (told.ok() && is_stopping_) role->retire();
   role_ = nullptr;
+  if (!told.ok() || is_stopping_) return {};
+  presence.reset();
+  upgrader.reset();
+  is_flusher_paused_ = false;
+  bequest = {.follows_a_switch = true, .memory = role->memory_to_bequeath()};
+  bequest.state = role->bequeath();
   return {};
 }
 

@@ -1,5 +1,5 @@
-// NodeMachine runs one node on a simulated machine, as cli/node/run_node.cc does in a process: its role, and
-// its presence in etcd and at the monitoring port.
+// NodeMachine runs one node on a simulated machine, as cli/node/run_node.cc does in a process: its role, its
+// upgrader, and its presence in etcd and at the monitoring port.
 #pragma once
 
 #include <functional>
@@ -9,6 +9,7 @@
 #include "io/sim/machine.h"
 #include "io/tasks/signal.h"
 #include "memory/testing/lying_proxy.h"
+#include "node_programs.h"
 
 namespace spillway::simulation {
 
@@ -25,6 +26,8 @@ class NodeMachine {
   const std::string& name() const { return record().name; }
   // Null while it is not running.
   cluster::Role* role() { return machine_.is_up() ? role_ : nullptr; }
+  // How often it has come to run.
+  uint64_t runs() const { return runs_; }
   const Status& failure_to_start() const { return failure_to_start_; }
 
   void start_if_down();
@@ -40,6 +43,8 @@ class NodeMachine {
   // A primary takes up to 10 s to stop if its successor hangs, and may lead again meanwhile.
   bool is_stopping() const { return is_stopping_; }
 
+  NodePrograms& programs() { return programs_; }
+
   // From its next start on. For a memory node.
   void set_lie(std::optional<memory::Lie> lie) { lie_ = lie; }
   bool lies() const { return lie_.has_value(); }
@@ -53,12 +58,14 @@ class NodeMachine {
 
  private:
   Status run();
+  Status run_program(cluster::Bequest& bequest);
 
   io::Machine& machine_;
   const cluster::NodeSettings settings_;
   const StartRole start_role_;
   std::optional<memory::Lie> lie_;
   cluster::Role* role_ = nullptr;
+  uint64_t runs_ = 0;
   bool is_running_ = false;
   bool is_stopping_ = false;
   bool is_flusher_paused_ = false;
@@ -66,6 +73,7 @@ class NodeMachine {
   size_t lives_ = 0;
   size_t times_started_anew_ = 0;
   io::Signal told_to_stop_;
+  NodePrograms programs_{[this] { told_to_stop_.notify(); }};
   Status failure_to_start_;
 };
 

@@ -123,6 +123,18 @@ void Operator::switch_over() {
   run_once("switchover", [](Target& target) { return cli::switch_over(target, ""); });
 }
 
+void Operator::switch_version(const cli::UpgradeOptions& options) {
+  if (is_busy()) return;
+  run_once(options.kind == cluster::Switch::finalize ? "finalize" : "upgrade",
+           [options](Target& target) { return cli::switch_version(target, options).status(); });
+}
+
+void Operator::interrupt() {
+  machine_.crash();
+  machine_.restart();
+  running_.clear();
+}
+
 void Operator::replace_a_keeper(size_t times) {
   if (is_busy() || replacements_ == max_replacements) return;
   ++replacements_;

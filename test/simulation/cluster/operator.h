@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cli/admin/target.h"
+#include "cli/admin/upgrade.h"
 #include "cluster.h"
 
 namespace spillway::simulation {
@@ -26,6 +27,10 @@ class Operator {
   void drain_a_page_store();
   void drain_a_memory_node();
   void verify();
+  void switch_version(const cli::UpgradeOptions& options);
+  // As if the command's process were killed.
+  void interrupt();
+  const Status& last_outcome() const { return last_outcome_; }
 
   // These wait for the answer.
   Status verify_and_wait();

@@ -64,7 +64,11 @@ Scenario::Scenario(io::Simulation& simulation, Tally& tally)
       tally_(tally),
       network_(simulation.network()),
       random_(simulation.random().next()),
-      setup_(Setup::draw(random_).with_zones(random_).with_small_directory(random_).with_gateways(random_)),
+      setup_(Setup::draw(random_)
+                 .with_zones(random_)
+                 .with_small_directory(random_)
+                 .with_gateways(random_)
+                 .with_encryption(random_)),
       bank_(simulation, setup_, tally),
       cluster_(simulation, setup_, bank_),
       disks_(cluster_, setup_, random_),
@@ -92,6 +96,7 @@ Status Scenario::go_through_the_phases() {
   spdlog::info("the faults have ended");
   RETURN_IF_ERROR(wait_for_recovery().with_context("L1"));
   tally_repairs();
+  tally_["Parses that a gateway answered"] += gateways_.answered_parses();
   if (setup_.has_lasting_faults) {
     RETURN_IF_ERROR(serve_through_lasting_faults().with_context("L4"));
     RETURN_IF_ERROR(wait_for_recovery().with_context("L1, after the lasting faults"));

@@ -72,6 +72,12 @@ Setup Setup::with_gateways(io::Random& random) const {
   return setup;
 }
 
+Setup Setup::with_encryption(io::Random& random) const {
+  Setup setup = *this;
+  setup.is_encrypted = random.chance(0.25);
+  return setup;
+}
+
 std::string to_string(const Setup& setup) {
   return fmt::format(
       "{} keepers with {} of log, {} further page stores, {} memory nodes of {}, {} database nodes in {} "

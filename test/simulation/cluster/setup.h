@@ -19,6 +19,7 @@ struct Setup {
   // Half of the runs get a directory that forgets all the time.
   Setup with_small_directory(io::Random& random) const;
   Setup with_gateways(io::Random& random) const;
+  Setup with_encryption(io::Random& random) const;
   // Only then may a snapshot become too old while nothing is wrong with the primary's disk.
   bool has_short_history() const { return limits.history_bytes < GiB; }
 
@@ -30,6 +31,7 @@ struct Setup {
   size_t zones = 0;                 // Of the database and memory nodes, which are dealt out to them in turn.
   bool has_backup_servers = false;  // Then the log is archived, too.
   bool has_gateways = false;
+  bool is_encrypted = false;  // At rest.
   bool has_secret = false;  // Then each role has only its own rights, and links are encrypted. That is slow.
 
   io::Duration longest_network_delay{};

@@ -70,6 +70,11 @@ Status SqlClients::open() {
       RETURN_IF_ERROR(machine_.run([&] { return run(session, statement).status(); }));
     machine_.start([this] { consume_the_feed(); });
   }
+  has_shops_ = session.random.chance(0.25);
+  if (has_shops_) {
+    RETURN_IF_ERROR(machine_.run([&] { return create_shops(session); }));
+    for (size_t count = 0; count < shopkeepers; ++count) machine_.start([this] { keep_shops(); });
+  }
   for (size_t count = 0; count < client_count; ++count) machine_.start([this] { work(); });
   for (size_t count = 0; count < 3; ++count) machine_.start([this] { change_families(); });
   for (size_t count = 0; count < 2; ++count) machine_.start([this] { read_from_standbys(); });
@@ -84,6 +89,7 @@ Status SqlClients::close_and_audit() {
   Session session{io::Random(machine_.random())};
   RETURN_IF_ERROR(machine_.run([&] { return audit_entries(session); }));
   RETURN_IF_ERROR(machine_.run([&] { return audit_families(session); }));
+  if (has_shops_) RETURN_IF_ERROR(machine_.run([&] { return audit_shops(session); }));
   RETURN_IF_ERROR(machine_.run([&] { return audit_standbys(); }));
   RETURN_IF_ERROR(machine_.run([&] { return audit(session); }));
   return has_feed_ ? machine_.run([&] { return audit_replica(session); }) : Status();

@@ -1,12 +1,15 @@
 // SqlClients work on a table of wallets from a machine of their own, through PostgreSQL's protocol. They find
 // the primary as libpq does, by trying each node, or through a gateway. The Model judges what they are told, as it does for
 // tellers. In a second table, of entries, they change the schema beside their writes (migrations.cc). In two
-// more they add and remove parents and children (families.cc). Some only read, from the standbys
+// more they add and remove parents and children (families.cc), and in some runs they share additions
+// (shops.cc). Some only read, from the standbys
 // (standby_readers.cc), and one follows the wallets' change feed (feed_consumer.cc).
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "gateways.h"
 #include "io/tasks/sync.h"
@@ -41,7 +44,7 @@ class SqlClients {
     bool was_answered = false;  // Since the outage began. An older connection may have been broken before.
     bool is_on_standby = false;
     bool replicates = false;
-    bool has_slot_in_doubt = false;      // A connection that broke may still be making it.
+    size_t slots_in_doubt = 0;           // Connections that broke, and may each still make it once.
     std::optional<Moment> sent_at = {};  // Of its next request, if that is in flight already.
   };
   using Balances = std::map<uint32_t, int64_t>;
@@ -86,6 +89,14 @@ class SqlClients {
   void change_families();
   Status audit_families(Session& session);
 
+  static constexpr size_t shopkeepers = 3;
+  Status create_shops(Session& session);
+  void keep_shops();
+  Status sell(Session& session, uint64_t shop);
+  Status pay_out(Session& session, uint64_t shop);
+  Status compare_shops_with_sales(Session& session, bool only_reads = true);
+  Status audit_shops(Session& session);
+
   void read_from_standbys();
   Status read_twice(Session& session);
   Status audit_standbys();
@@ -108,6 +119,9 @@ class SqlClients {
   size_t throttled_statements_ = 0;
   size_t changes_to_wallets_ = 0;  // Open transactions that alter that table.
   io::Event is_migrating_;
+  bool has_shops_ = false;
+  std::vector<std::optional<bool>> is_sold_;  // By the sales' numbers. Nothing while that is in doubt.
+  std::array<size_t, 2> open_sales_{};        // By shop.
   bool has_feed_ = false;
   std::optional<Replica> replica_;
 };

@@ -199,17 +199,24 @@ TEST_F(Standbys, TheirPoolServesTheMissesOfALostOrFrozenMemoryNode) {
     const Cluster::Nodes zone = cluster_->zone_of(*primary);
     NodeMachine* const node =
         *std::ranges::find(zone, NodeKind::memory, [](NodeMachine* each) { return each->record().kind; });
+    // Scans never ask the other pool, and how many audits fall into the time is a matter of chance.
+    const auto demands_on_storage = [&] {
+      return metric(primary, "storage_reads_total") - metric(primary, "storage_scan_reads_total");
+    };
     for (const bool is_frozen : {true, false}) {
       work_hard();
       const double from_other_pool = metric(primary, "other_pool_reads_total");
-      const uint64_t from_storage = bank_->leader()->statistics().storage_reads;
+      const double from_storage = demands_on_storage();
+      const double unproven_before = metric(primary, "remote_copies_unproven_total");
       bank_->rush_for(400ms);
       is_frozen ? node->machine().pause() : node->crash();
       ASSERT_OK(io::sleep_for(400ms));
       const double served = metric(primary, "other_pool_reads_total") - from_other_pool;
-      // The audits' scans go to storage. A dead node's pages are refilled within moments.
-      const uint64_t not_served = bank_->leader()->statistics().storage_reads - from_storage;
-      EXPECT_GT(served, is_frozen ? 2 * static_cast<double>(not_served) : 0);
+      const double not_served = demands_on_storage() - from_storage;
+      EXPECT_GT(served, 2 * not_served);
+      // No pool is believed about a root that has changed (S3 in pool/misses/screen.h).
+      const double unproven = metric(primary, "remote_copies_unproven_total") - unproven_before;
+      EXPECT_GT(served, 10 * (not_served - unproven));
       node->machine().resume();
       start_all();
       await_warmth();
@@ -258,6 +265,23 @@ TEST_F(Standbys, OneReplacesAPrimaryThatCrawlsWithoutWaitingForItsWorkersOrForAF
     cluster_->set_crawling(*slow, false);
     await_warmth();
     EXPECT_EQ(cluster_->primary(), nodes[1]);
+  });
+}
+
+// HG3. Trials that follow each other would sooner or later find the primary in two bad seconds, and the standby in two
+// good ones.
+TEST_F(Standbys, NoneReplacesAPrimaryWithWhichItSharesEverySlowSecond) {
+  run(2, 2, [&] {
+    NodeMachine* const primary = cluster_->primary();
+    NodeMachine* const standby = standbys()[0];
+    for (int round = 0; round < 6; ++round) {
+      for (const bool is_slow : {true, true, false, true, false, false}) {
+        cluster_->set_crawling(*primary, is_slow);
+        cluster_->set_crawling(*standby, is_slow);
+        ASSERT_OK(io::sleep_for(1050ms));
+      }
+    }
+    EXPECT_EQ(metric(primary, "takeovers_total") + metric(standby, "takeovers_total"), 1);
   });
 }
 

@@ -25,6 +25,7 @@ class Derivation {
     bool exists = false;  // A partial index has none for some rows.
     std::string key;
     std::string value;
+    std::vector<std::string> more_keys;  // An inverted index has several for a row, with one value.
   };
 
   // One for each task.

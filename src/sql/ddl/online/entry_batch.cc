@@ -4,7 +4,9 @@
 #include <mutex>
 
 #include "base/codec.h"
+#include "io/tasks/sync.h"
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/operators/sorter.h"
 
 // A record's sort key is the target (2), the entry's key, the row's key if the target is unique, and, unless
 // a scan saw it, the step (8) and whether it adds (1). Its payload is the sizes of the two keys, and the
@@ -14,6 +16,7 @@ namespace spillway::sql {
 namespace {
 
 constexpr size_t inlet_buffer_bytes = 32 * KiB;
+constexpr size_t most_bytes_in_a_turn = 128 * KiB;
 constexpr size_t keys_checked_together = 256;
 constexpr uint64_t records_between_reports = 4096;
 
@@ -42,46 +45,6 @@ struct Outcome {
   std::string value;
   bool existed = false;  // As the entry of a row that the batch mentions.
   size_t rows = 0;       // That have this key in the end.
-};
-
-// Reads the records of one key after another.
-class OutcomeReader {
- public:
-  OutcomeReader(Sorter& sorter, std::atomic<uint64_t>& done) : sorter_(sorter), done_(done) { advance(); }
-
-  bool read(Outcome& outcome) {
-    if (!note_) return false;
-    outcome.place = note_->place;
-    outcome.existed = false;
-    outcome.rows = 0;
-    while (note_ && note_->place == outcome.place) {
-      row_key_ = note_->row_key;
-      outcome.existed |= !note_->adds;
-      bool remains = false;
-      for (; note_ && note_->place == outcome.place && note_->row_key == row_key_; advance()) {
-        remains = note_->adds;  // EB1.
-        if (remains) value_ = note_->value;
-      }
-      if (!remains) continue;
-      ++outcome.rows;
-      outcome.value.swap(value_);
-    }
-    return true;
-  }
-
- private:
-  void advance() {
-    note_.reset();
-    if (sorter_.next()) note_.emplace(sorter_.record());
-    if (!note_ || ++unreported_ == records_between_reports) done_ += std::exchange(unreported_, 0);
-  }
-
-  Sorter& sorter_;
-  std::atomic<uint64_t>& done_;
-  uint64_t unreported_ = 0;
-  std::optional<Note> note_;
-  std::string row_key_;
-  std::string value_;
 };
 
 // Writes outcomes, which come in ascending order, to their trees.
@@ -145,16 +108,86 @@ class OutcomeWriter {
 
 }  // namespace
 
+// Reads the records of one key after another.
+class EntryBatch::OutcomeReader {
+ public:
+  OutcomeReader(Sorter& sorter, std::atomic<uint64_t>& done) : sorter_(sorter), done_(done) { advance(); }
+
+  bool read(Outcome& outcome) {
+    if (!note_) return false;
+    outcome.place = note_->place;
+    outcome.existed = false;
+    outcome.rows = 0;
+    while (note_ && note_->place == outcome.place) {
+      row_key_ = note_->row_key;
+      outcome.existed |= !note_->adds;
+      bool remains = false;
+      for (; note_ && note_->place == outcome.place && note_->row_key == row_key_; advance()) {
+        remains = note_->adds;  // EB1.
+        if (remains) value_ = note_->value;
+      }
+      if (!remains) continue;
+      ++outcome.rows;
+      outcome.value.swap(value_);
+    }
+    return true;
+  }
+
+ private:
+  void advance() {
+    note_.reset();
+    if (sorter_.next()) note_.emplace(sorter_.record());
+    if (!note_ || ++unreported_ == records_between_reports) done_ += std::exchange(unreported_, 0);
+  }
+
+  Sorter& sorter_;
+  std::atomic<uint64_t>& done_;
+  uint64_t unreported_ = 0;
+  std::optional<Note> note_;
+  std::string row_key_;
+  std::string value_;
+};
+
+struct EntryBatch::Partition {
+  explicit Partition(Execution& execution) : sorter(execution) {}
+
+  // False if none were left.
+  bool take_turn(std::vector<Outcome>& outcomes, std::atomic<uint64_t>& done) {
+    outcomes.clear();
+    const std::lock_guard held(mutex);
+    if (std::exchange(is_at_end, true)) return false;  // It stays so if the sorter throws.
+    if (!reader) {
+      sorter.finish();
+      reader.emplace(sorter, done);
+    }
+    for (size_t bytes = 0; outcomes.size() < keys_in_a_turn && bytes < most_bytes_in_a_turn;) {
+      Outcome outcome;
+      if (!reader->read(outcome)) return !outcomes.empty();
+      bytes += outcome.place.size() + outcome.value.size();
+      outcomes.push_back(std::move(outcome));
+    }
+    is_at_end = false;
+    return true;
+  }
+
+  io::Mutex mutex;
+  Sorter sorter;
+  std::optional<OutcomeReader> reader;
+  bool is_at_end = false;
+};
+
 std::string EntryBatch::place_of(size_t target, Bytes key) {
   return std::string(bytes_of(big_endian(static_cast<uint16_t>(target)))).append(key);
 }
 
 void EntryBatch::Inlet::add(Step step, size_t target, Bytes row_key, const Derivation::Entry& entry) {
   note(step, true, target, row_key, entry.key, entry.value);
+  for (const std::string& key : entry.more_keys) note(step, true, target, row_key, key, entry.value);
 }
 
-void EntryBatch::Inlet::remove(Step step, size_t target, Bytes row_key, Bytes entry_key) {
-  note(step, false, target, row_key, entry_key, {});
+void EntryBatch::Inlet::remove(Step step, size_t target, Bytes row_key, const Derivation::Entry& entry) {
+  note(step, false, target, row_key, entry.key, {});
+  for (const std::string& key : entry.more_keys) note(step, false, target, row_key, key, {});
 }
 
 void EntryBatch::Inlet::note(Step step, bool adds, size_t target, Bytes row_key, Bytes key, Bytes value) {
@@ -181,7 +214,7 @@ void EntryBatch::Inlet::flush() {
 
 void EntryBatch::Inlet::flush(size_t partition) {
   if (buffers_[partition].empty()) return;
-  Partition& into = batch_.partitions_[partition];
+  Partition& into = *batch_.partitions_[partition];
   const std::lock_guard held(into.mutex);
   uint64_t count = 0;
   for (Decoder records(buffers_[partition]); !records.at_end(); ++count) {
@@ -194,17 +227,25 @@ void EntryBatch::Inlet::flush(size_t partition) {
 
 EntryBatch::EntryBatch(Execution& execution, const Derivation& derivation, Boundaries boundaries)
     : derivation_(derivation), boundaries_(std::move(boundaries)) {
-  while (partitions_.size() <= boundaries_.size()) partitions_.emplace_back(execution);
+  while (partitions_.size() <= boundaries_.size())
+    partitions_.push_back(std::make_unique<Partition>(execution));
 }
+
+EntryBatch::~EntryBatch() = default;
 
 void EntryBatch::write(size_t partition, std::span<TreeLoader> trees, Trees state,
                        std::atomic<uint64_t>& done) {
-  Sorter& sorter = partitions_[partition].sorter;
-  sorter.finish();
-  OutcomeReader reader(sorter, done);
+  Partition& source = *partitions_[partition];
   OutcomeWriter writer(derivation_, trees, state);
-  for (Outcome outcome; reader.read(outcome);) writer.take(outcome);
-  writer.finish();
+  if (state == Trees::empty) {
+    source.sorter.finish();
+    OutcomeReader reader(source.sorter, done);
+    for (Outcome outcome; reader.read(outcome);) writer.take(outcome);
+    return writer.finish();
+  }
+  for (std::vector<Outcome> outcomes; source.take_turn(outcomes, done); writer.finish()) {
+    for (const Outcome& outcome : outcomes) writer.take(outcome);
+  }
 }
 
 }  // namespace spillway::sql

@@ -7,14 +7,13 @@
 //        key in a unique target, they really have.
 #pragma once
 
-#include <deque>
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "io/tasks/sync.h"
 #include "spillway/online.h"
 #include "sql/ddl/online/derivation.h"
-#include "sql/executor/operators/sorter.h"
+#include "sql/executor/execution.h"
 
 namespace spillway::sql {
 
@@ -34,7 +33,7 @@ class EntryBatch {
     explicit Inlet(EntryBatch& batch) : batch_(batch), buffers_(batch.partition_count()) {}
 
     void add(Step step, size_t target, Bytes row_key, const Derivation::Entry& entry);
-    void remove(Step step, size_t target, Bytes row_key, Bytes entry_key);
+    void remove(Step step, size_t target, Bytes row_key, const Derivation::Entry& entry);
     void flush();
 
    private:
@@ -48,25 +47,24 @@ class EntryBatch {
   };
 
   EntryBatch(Execution& execution, const Derivation& derivation, Boundaries boundaries);
+  ~EntryBatch();
 
   size_t partition_count() const { return partitions_.size(); }
   uint64_t size() const { return size_; }
 
   enum class Trees : uint8_t { empty, filled };
-  // Once for each partition, after all inlets have flushed. It adds to `done` as it goes.
+  // At least once for each partition, after all inlets have flushed. It adds to `done` as it goes.
+  // Several tasks may write one partition of filled trees side by side. Each takes the next keys in turn.
   void write(size_t partition, std::span<TreeLoader> trees, Trees state, std::atomic<uint64_t>& done);
+  static constexpr size_t keys_in_a_turn = 512;
 
  private:
-  struct Partition {
-    explicit Partition(Execution& execution) : sorter(execution) {}
-
-    io::Mutex mutex;
-    Sorter sorter;
-  };
+  class OutcomeReader;
+  struct Partition;
 
   const Derivation& derivation_;
   const Boundaries boundaries_;
-  std::deque<Partition> partitions_;
+  std::vector<std::unique_ptr<Partition>> partitions_;
   std::atomic<uint64_t> size_ = 0;
 };
 

@@ -23,6 +23,7 @@ constexpr size_t most_helpers = 4;
 // Each has only so many fetches under way. Together they need more than the clients whose updates they
 // follow.
 constexpr size_t parts_of_a_step = 16;
+constexpr size_t most_writers_of_a_round = 16;
 constexpr size_t samples_of_a_range = 8;
 constexpr uint64_t entries_worth_helpers = 256;
 constexpr io::Duration pause_between_steps = 5ms;
@@ -101,7 +102,9 @@ class OnlineBuild {
         mapper->map(row.key, row.value, entries);
         for (size_t target = 0; target < entries.size(); ++target) {
           if (!entries[target].exists) continue;
-          places.push_back(EntryBatch::place_of(target, Bytes(entries[target].key).substr(0, kept_bytes)));
+          const std::vector<std::string>& more = entries[target].more_keys;
+          const Bytes key = more.empty() ? entries[target].key : more[places.size() % more.size()];
+          places.push_back(EntryBatch::place_of(target, key.substr(0, kept_bytes)));
         }
       }
     }
@@ -203,6 +206,7 @@ class OnlineBuild {
 
       throttle_.note_round(time, is_busy);
       const bool is_short = time <= patience_.for_a_round();
+      lacks_writers_ |= !is_short && time > previous / 3;
       // Payments wait for the last round, so it is put off for as long as each is far shorter than the one
       // before.
       const bool is_shrinking = time > unnoticed_round && time < previous / 2;
@@ -243,7 +247,7 @@ class OnlineBuild {
     held.unlock();
 
     progress_.entries_total += batch->size();
-    const auto write = [&](size_t partition) {
+    const auto write = [&](size_t writer) {
       // The later rounds grow with the payments, and would never end if they gave way to those.
       std::optional<io::UnitOfWork> gives_way;
       if (state == EntryBatch::Trees::empty) {
@@ -252,14 +256,22 @@ class OnlineBuild {
         throttle_.set_priority_of_this_task();
       }
 
-      batch->write(partition, trees_, state, progress_.entries_done);
+      batch->write(writer % batch->partition_count(), trees_, state, progress_.entries_done);
     };
     if (batch->size() >= entries_worth_helpers) {
-      helpers_.run_all(batch->partition_count(), write);
+      helpers_.run_all(writer_count(*batch), write);
     } else {
       for (size_t partition = 0; partition < batch->partition_count(); ++partition) write(partition);
     }
     return io::now() - start;
+  }
+
+  // A round with fewer entries than the trees have leaves misses on nearly each of them. A writer then mostly
+  // waits, and a few could not keep up with the thousands of clients whose rows they follow. While the rounds
+  // shrink quickly one for each partition will do, and fills the leaves better.
+  size_t writer_count(const EntryBatch& batch) const {
+    const size_t wanted = lacks_writers_ ? batch.size() / EntryBatch::keys_in_a_turn : 0;
+    return std::max(std::min(wanted, most_writers_of_a_round), batch.partition_count());
   }
 
   size_t range_count() const { return split_keys_.size() + 1; }
@@ -290,6 +302,7 @@ class OnlineBuild {
   EntryBatch::Step step_ = EntryBatch::scanned;
   std::vector<ChangeRecorder> recorders_;
 
+  bool lacks_writers_ = false;
   Patience patience_;
   io::Duration next_hold_limit_{};
   uint64_t holds_ = 0;

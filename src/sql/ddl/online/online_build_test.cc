@@ -1,6 +1,8 @@
+#include "base/testing/status_matchers.h"
 #include "io/random.h"
 #include "io/real/environment.h"
 #include "io/testing/temporary_directory.h"
+#include "sql/repair/repairs.h"
 #include "sql/testing/test_engine.h"
 #include "txn/testing/story.h"
 
@@ -306,6 +308,31 @@ TEST_F(HeldBuild, ACancelledBuildLeavesNoPagesAndNoLock) {
 
 // The rounds are short while the writer's transaction is open. The lock comes just after its commit, whose
 // row then takes far longer to check than the first hold lasts.
+// The index is larger than the cache, so the first batch makes a slow round, and many tasks write the others.
+TEST(OnlineBuild, AnIndexWhoseRoundsMissOnEveryKeyAgreesWithItsTable) {
+  const auto story = [](TestEngine& engine) {
+    TestSession sql(engine);
+    sql.must("CREATE TABLE t (id serial PRIMARY KEY, code text DEFAULT repeat(md5(random()::text), 4))");
+    sql.must("INSERT INTO t SELECT FROM generate_series(1, 30000)");
+    TestSession idle(engine);
+    idle.must("BEGIN; INSERT INTO t DEFAULT VALUES");
+    io::TaskGroup build(engine.environment());
+    build.spawn([&] { EXPECT_EQ(TestSession(engine)("CREATE UNIQUE INDEX ON t (code)"), "CREATE INDEX"); },
+                io::StackSize::large);
+    CHECK_OK(io::sleep_for(2s));
+    engine.database().storage().delay_answers(10ms);
+    for (int batch = 0; batch < 3; ++batch) {
+      sql.must(fmt::format(
+          "INSERT INTO t SELECT FROM generate_series(1, 3000); DELETE FROM t WHERE id / 1000 = {}", batch));
+      CHECK_OK(io::sleep_for(2s));
+    }
+    idle.must("COMMIT");
+    build.join();
+    EXPECT_OK((*engine).repairs().check_rows());
+  };
+  with_engine(story, {}, {.frames = 256});
+}
+
 TEST(OnlineBuild, ItEndsAfterAFewAttemptsAlthoughEveryLastRoundIsSlow) {
   with_engine([](TestEngine& engine) {
     TestSession ddl(engine);

@@ -4,10 +4,10 @@
 
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
-#include "sql/executor/lookup_window.h"
 #include "sql/executor/operators/join_table.h"
 #include "sql/executor/operators/row_prefetcher.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/session_state.h"
 #include "sql/types/error.h"
 
 namespace spillway::sql {
@@ -143,7 +143,7 @@ class LookaheadRows final : public Rows {
   }
 
   void fetch_next_rows() {
-    const size_t window = window_.next();
+    const size_t window = execution_.session().lookup_window.next();
     KeyBatch keys(execution_.transaction(), window);
     fetched_ = std::min(taken_ + window, batch_.size());
     for (const Row& row : std::span(batch_).subspan(taken_, fetched_ - taken_)) {
@@ -197,7 +197,6 @@ class LookaheadRows final : public Rows {
   Bytes last_read_;
   size_t taken_ = 0;
   size_t fetched_ = 0;  // Of a sorted batch.
-  LookupWindow window_;
   std::string buffer_;
 };
 

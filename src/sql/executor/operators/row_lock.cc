@@ -9,6 +9,7 @@
 #include "sql/executor/partition_map.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
+#include "txn/api/held_rows.h"
 
 namespace spillway::sql {
 namespace {
@@ -97,12 +98,22 @@ RowLock::Found RowLock::lock_before_any_sharer(Execution& execution, Bytes key, 
   Found found = lock_row();
   // The table's first sharer may have had the row just before us.
   while (found == Found::yes && has_shared_rows()) [[unlikely]] {
-    RowShares::Conflict conflict =
-        execution.session().block.row_shares().try_acquire(*slots_.table, key, mode_);
+    RowShares& shares = execution.session().block.row_shares();
+    // Before any wait for another sharer, after which the row could not be given back.
+    if (policy_ == WhenLocked::wait && shares.has_other_adder(*slots_.table, key)) return Found::overtaken;
+    RowShares::Conflict conflict = shares.try_acquire(*slots_.table, key, mode_);
     if (!conflict) break;
     found = await(execution, std::move(conflict));
   }
   return found;
+}
+
+// The adder needs the row for its commit. Since it has just had it, our lock is a new one.
+RowLock::Found RowLock::lock_again(Execution& execution, Bytes key, std::string& buffer,
+                                   absl::FunctionRef<Found()> lock_row) const {
+  if (!txn::try_to_give_back(execution.transaction(), slots_.table->tree, key))
+    fail(Status(Code::conflict, "the table's first shared addition has overtaken this statement"));
+  return lock_after_sharers(execution, key, buffer, lock_row);
 }
 
 // It does not keep the row while it waits for a sharer. A payment that has inserted its child row goes on to
@@ -115,19 +126,26 @@ RowLock::Found RowLock::lock_after_sharers(Execution& execution, Bytes key, std:
   if (mode_ == RowLockMode::key_share &&
       (is_referenced_ || !or_fail(transaction.is_lock_marked(slots_.table->tree, key, engine_wait()))))
     return hold_key(execution, key, buffer);
+  RowShares& holds = execution.session().block.row_shares();
+  std::optional<RowShares::Mark> before_claim;
   while (true) {
     transaction.begin_passing(slots_.table->tree, key);
     absl::Cleanup has_decided = [&] { transaction.end_passing(); };
     const Savepoint before = or_fail(transaction.savepoint());
     const Found found = lock_row();
-    RowShares::Conflict conflict = found == Found::yes
-                                       ? execution.session().block.row_shares().try_acquire(
-                                             *slots_.table, key, mode_for(execution, key, buffer))
-                                       : RowShares::Conflict();
+    RowShares::Conflict conflict =
+        found == Found::yes ? holds.try_acquire(*slots_.table, key, mode_for(execution, key, buffer))
+                            : RowShares::Conflict();
     if (conflict || shares) or_fail(transaction.rollback_to(before));
     or_fail(transaction.release(before));
     std::move(has_decided).Invoke();
     if (!conflict) return found;
+    if (conflict.is_adder && !before_claim && policy_ == WhenLocked::wait) {  // RS5.
+      before_claim = holds.mark();
+      holds.acquire(*slots_.table, key, RowLockMode::claim);
+    } else if (!conflict.is_adder && before_claim) {
+      holds.roll_back_to(*std::exchange(before_claim, std::nullopt));
+    }
     if (await(execution, std::move(conflict)) == Found::skipped) return Found::skipped;
   }
 }
@@ -198,10 +216,20 @@ RowLock::Found RowLock::lock(Execution& execution, Bytes key, std::string& buffe
     if (policy_ == WhenLocked::skip && found.status().is(Code::lock_unavailable)) return Found::skipped;
     return or_fail(std::move(found)) ? Found::yes : Found::no;
   };
-  const Found outcome = meets_sharers() ? lock_after_sharers(execution, key, buffer, lock_row)
-                                        : lock_before_any_sharer(execution, key, lock_row);
+  Found outcome = meets_sharers() ? lock_after_sharers(execution, key, buffer, lock_row)
+                                  : lock_before_any_sharer(execution, key, lock_row);
+  if (outcome == Found::overtaken) [[unlikely]] {
+    outcome = lock_again(execution, key, buffer, lock_row);
+  }
   if (outcome == Found::yes) reader_.read(key, buffer, execution.frame() + slots_.first);
   return outcome;
+}
+
+bool RowLock::acquire_beside_adders(Execution& execution, Bytes key, std::string& buffer) const {
+  const bool exists = or_fail(execution.transaction().get_for_update(
+      slots_.table->tree, key, buffer, LockWait::wait, parts_left_out(execution, unwanted_parts_)));
+  if (exists) reader_.read(key, buffer, execution.frame() + slots_.first);
+  return exists;
 }
 
 bool RowLock::acquire_same(Execution& execution, Bytes key, std::string& buffer) const {
@@ -216,8 +244,12 @@ bool RowLock::acquire_same(Execution& execution, Bytes key, std::string& buffer)
   if (meets_sharers()) [[unlikely]] {
     before_sharers = or_fail(execution.transaction().view(ViewPurpose::constraint));
   }
-  const Found found = before_sharers ? lock_after_sharers(execution, key, buffer, lock_row)
-                                     : lock_before_any_sharer(execution, key, lock_row);
+  Found found = before_sharers ? lock_after_sharers(execution, key, buffer, lock_row)
+                               : lock_before_any_sharer(execution, key, lock_row);
+  if (found == Found::overtaken) [[unlikely]] {
+    before_sharers = or_fail(execution.transaction().view(ViewPurpose::constraint));
+    found = lock_again(execution, key, buffer, lock_row);
+  }
   if (found != Found::yes) return false;
   if (before_sharers && or_fail(before_sharers->was_erased_since(slots_.table->tree, key)))
     fail_for_taken_key();

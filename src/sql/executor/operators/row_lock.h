@@ -56,6 +56,12 @@ class RowLock {
   void leave_out(PartSet parts) { unwanted_parts_ = parts; }  // Their columns may then read as empty.
   const RowReader& reader() const { return reader_; }
 
+  RowLock in_mode(RowLockMode mode) const {
+    RowLock other(slots_, policy_, mode, is_referenced_);
+    other.leave_out(unwanted_parts_);
+    return other;
+  }
+
   // An UPDATE's new value for a column that a foreign key refers to. Computing it twice does no harm.
   struct NewKey {
     uint16_t column;
@@ -80,11 +86,14 @@ class RowLock {
   }
   // The same, but not for a row that takes the key during the wait (LR1). It always waits.
   bool acquire_same(Execution& execution, Bytes key, std::string& buffer) const;
-  // The same for the row that a scan left in the frame.
+  // As acquire(), for one who holds the row in mode `add`, and applies that addition.
+  bool acquire_beside_adders(Execution& execution, Bytes key, std::string& buffer) const;
+  // As acquire(), for the row that a scan left in the frame.
   Outcome acquire_scanned(Execution& execution, std::string& buffer) const;
 
  private:
-  enum class Found : uint8_t { yes, no, skipped };
+  // `overtaken`: it has the engine's lock, but the table's first adder has come before it.
+  enum class Found : uint8_t { yes, no, skipped, overtaken };
 
   Found lock(Execution& execution, Bytes key, std::string& buffer) const;
   bool meets_sharers() const { return always_meets_sharers_ || *slots_.table->has_shared_rows; }
@@ -93,6 +102,8 @@ class RowLock {
   Found lock_before_any_sharer(Execution& execution, Bytes key, LockRow lock_row) const;
   Found lock_after_sharers(Execution& execution, Bytes key, std::string& buffer,
                            absl::FunctionRef<Found()> lock_row) const;
+  Found lock_again(Execution& execution, Bytes key, std::string& buffer,
+                   absl::FunctionRef<Found()> lock_row) const;
   RowLockMode mode_for(Execution& execution, Bytes key, const std::string& row) const;
   Found hold_key(Execution& execution, Bytes key, std::string& buffer) const;
   Found await(Execution& execution, RowShares::Conflict conflict) const;

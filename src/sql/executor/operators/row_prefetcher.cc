@@ -1,8 +1,8 @@
 #include "sql/executor/operators/row_prefetcher.h"
 
-#include "sql/executor/session_state.h"
 #include "sql/rows/index_format.h"
 #include "sql/types/error.h"
+#include "txn/api/glimpse.h"
 
 namespace spillway::sql {
 
@@ -14,9 +14,7 @@ void RowPrefetcher::begin_batch() {
   } else if (batches_until_active_ > 0) {
     --batches_until_active_;
   }
-  // Under SERIALIZABLE the entries would count as read, although a LIMIT may end the statement before them.
-  is_active_ =
-      batches_until_active_ == 0 && execution_.session().block.options().isolation != Isolation::serializable;
+  is_active_ = batches_until_active_ == 0;
   ranges_.clear();
   next_ = 0;
   has_missed_ = false;
@@ -43,15 +41,11 @@ void RowPrefetcher::fetch_next() {
 
 size_t RowPrefetcher::add_rows_of(const Range& range, KeyBatch& keys) {
   const LookaheadTarget& target = *range.target;
-  Result<Cursor> entries =
-      execution_.view().scan(target.index->tree, KeyRange{range.begin, range.end}, target.hint.direction);
-  size_t rows = 0;
-  for (; entries.ok() && rows < target.rows; ++rows) {
-    const Result<bool> has_entry = entries->next();
-    if (!has_entry.ok() || !*has_entry) break;
-    keys.add(target.table->tree, row_key_in(*target.table, *target.index, entries->key(), entries->value()));
-  }
-  return rows;
+  const auto entries = txn::glimpse_rows(execution_.transaction(), target.index->tree,
+                                         {range.begin, range.end}, target.hint.direction, target.rows);
+  for (const auto& [key, value] : entries)
+    keys.add(target.table->tree, row_key_in(*target.table, *target.index, key, value));
+  return entries.size();
 }
 
 }  // namespace spillway::sql

@@ -32,7 +32,7 @@ class Entries {
     bytes_until_long_ = 0;
     ranges_.compute(scan_.search, context);
     opened_ = 0;
-    prefetched_ = 1;
+    prefetched_ = by_key_ ? 0 : 1;
   }
 
   bool next() {
@@ -88,18 +88,24 @@ class Entries {
   }
 
   void look_ahead() {
-    const size_t end = std::min(ranges_.size(), opened_ + lookahead);
-    if (!by_key_) {
-      for (; prefetched_ < end; ++prefetched_) {
-        const auto range = ranges_.range(in_scan_order(prefetched_));
-        if (range) execution_.transaction().prefetch_scan(tree_, *range, scan_.direction);
-      }
-    } else if (opened_ % lookahead == 0 && end - opened_ > 1) {
-      KeyBatch keys(execution_.transaction());
-      for (size_t i = opened_; i < end; ++i) keys.add(tree_, ranges_.prefix(in_scan_order(i)));
-      std::ranges::count(execution_.plan().changed_rows, scan_.slots.first) > 0 ? keys.fetch_to_change()
-                                                                                : keys.fetch();
+    if (by_key_) return fetch_next_keys();
+    for (const size_t end = std::min(ranges_.size(), opened_ + lookahead); prefetched_ < end; ++prefetched_) {
+      const auto range = ranges_.range(in_scan_order(prefetched_));
+      if (range) execution_.transaction().prefetch_scan(tree_, *range, scan_.direction);
     }
+  }
+
+  // Rows that are locked now are mostly changed by a later statement.
+  void fetch_next_keys() {
+    if (opened_ < prefetched_ || ranges_.size() - opened_ == 1) return;
+    const Plan& plan = execution_.plan();
+    const bool changes_rows = std::ranges::count(plan.changed_rows, scan_.slots.first) > 0 ||
+                              (!plan.changes_rows && std::ranges::count(plan.written_tables, tree_) > 0);
+    const size_t window = changes_rows ? execution_.session().lookup_window.next() : lookahead;
+    prefetched_ = std::min(ranges_.size(), opened_ + window);
+    KeyBatch keys(execution_.transaction(), window);
+    for (size_t i = opened_; i < prefetched_; ++i) keys.add(tree_, ranges_.prefix(in_scan_order(i)));
+    changes_rows ? keys.fetch_to_change() : keys.fetch();
   }
 
   // False if the cursor is to give the next entry. Short scans never come here, and read no setting.
@@ -318,14 +324,16 @@ class IndexedRows {
   }
 
   void fetch_rows() {
-    KeyBatch rows(execution_.transaction());
+    KeyBatch rows(execution_.transaction(), keys_.size());
     for (const Keys& each : keys_.subspan(taken_)) rows.add(scan_.slots.table->tree, each.row);
-    rows.fetch();
+    // So many would push each other out of the cache, and whole pages would come wherever two share a leaf.
+    keys_.size() >= lookahead ? rows.fetch_to_change() : rows.fetch();
   }
 
   void read_batch() {
     const Table& table = *scan_.slots.table;
-    const size_t size = next_batch_size(keys_.size());
+    const size_t size =
+        keys_.size() < lookahead ? next_batch_size(keys_.size()) : execution_.session().lookup_window.next();
     keys_ = {};
     taken_ = 0;
     while (has_more_entries_ && keys_.size() < size) {

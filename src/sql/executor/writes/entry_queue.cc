@@ -7,7 +7,6 @@
 #include "base/units.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/executor/key_batch.h"
-#include "sql/executor/lookup_window.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/writes/violations.h"
@@ -55,7 +54,7 @@ void EntryQueue::flush() {
   const uint64_t current = position_;
   const Waiting* collided = nullptr;
   is_cold_ = false;
-  LookupWindow window;
+  LookupWindow& window = execution_.session().lookup_window;
   for (size_t next = 0, fetched = 0; next < sorted.size(); ++next) {
     check_for_interrupts();
     if (next == fetched) fetched += fetch_first(std::span(sorted).subspan(next), window.next());

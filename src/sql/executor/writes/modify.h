@@ -54,6 +54,7 @@ class Modification final : public Command {
   void explain(Explanation& explanation) const override;
   bool flatten(OperationList& list) const override;
 
+  const Parts& parts() const { return parts_; }
   // After an UPDATE by key that is decided by its row. Its answer may then not have to wait for the log.
   void excuse(Execution& execution) const { excuse(parts_.writer, parts_.lock, execution); }
 

@@ -195,6 +195,10 @@ bool TableWriter::update(EntryQueue& entries, Bytes key, const Value* old_row, c
   bool changes_key = moves;
   for (const Index& index : secondary_indexes_) {
     if (!moves && keeps_entry(index, old_row, new_row)) continue;
+    if (index.is_inverted) {
+      change_terms(entries, index, key, old_row, buffers.key, new_row);
+      continue;
+    }
     format_of(index).encode(old_row, key, buffers.old_index_key);
     const auto [new_key, value] = entry_in(index, new_row, buffers);
     if (new_key == buffers.old_index_key) {
@@ -221,8 +225,8 @@ void TableWriter::erase(EntryQueue& entries, Bytes key, const Value* old_row) co
   std::string& index_key = entries.execution().buffers().old_index_key;
   or_fail(entries.execution().transaction().erase(table_.tree, key));
   for (const Index& index : secondary_indexes_) {
-    format_of(index).encode(old_row, key, index_key);
-    if (!index_key.empty()) entries.remove(index, index_key, index_value(index, key));
+    format_of(index).for_each_key(old_row, key, index_key,
+                                  [&] { entries.remove(index, index_key, index_value(index, key)); });
   }
   finish_row(entries, TriggerEvent::erase, old_row, nullptr);
   if (!references_.from_children.empty()) references_.note_erase(entries, old_row);
@@ -294,6 +298,9 @@ bool TableWriter::try_add_entry(Execution& execution, const Index& index, const 
 }
 
 void TableWriter::add_entry(EntryQueue& entries, const Index& index, const Value* row) const {
+  if (index.is_inverted) [[unlikely]] {
+    return change_terms(entries, index, {}, nullptr, entries.execution().buffers().key, row);
+  }
   const auto [key, value] = entry_in(index, row, entries.execution().buffers());
   add_entry(entries, TriggerEvent::insert, index, key, value, row);
 }

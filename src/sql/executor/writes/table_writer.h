@@ -138,6 +138,9 @@ class TableWriter {
                  const Value* row) const;
   bool try_add_entry(Execution& execution, const Index& index, const Value* row) const;
   void add_entry(EntryQueue& entries, const Index& index, const Value* row) const;
+  // Either row may be null, and then has no key (inverted_writes.cc).
+  void change_terms(EntryQueue& entries, const Index& index, Bytes old_key, const Value* old_row,
+                    Bytes new_key, const Value* new_row) const;
   void add_row_without_key(Execution& execution) const;
   void require_unchanged(Execution& execution, Bytes key, const Value* old_row) const;
   void finish_row(EntryQueue& entries, TriggerEvent event, const Value* old_row, const Value* new_row) const;

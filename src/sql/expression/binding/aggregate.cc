@@ -155,7 +155,7 @@ Routines overloads_of_aggregate(std::string_view name) {
     add_overloads({float4}, name == "sum" ? float4 : float8);
   } else if (name == "min" || name == "max") {
     add_overloads({int2, int4, int8, oid, numeric, float8, text, bpchar, date, timestamp, timestamp_tz,
-                   interval, float4, time_of_day, inet});
+                   interval, float4, time_of_day, inet, xid8});
   } else if (is_variance_name(name)) {
     add_overloads({int2, int4, int8, numeric}, numeric);
     add_overloads({float4, float8}, float8);

@@ -43,6 +43,11 @@ ast::FunctionCall with_all_units(ast::FunctionCall call, Arena& arena) {
 
 }  // namespace
 
+bool is_builtin_function(const ast::ObjectName& name) {
+  return (may_be_builtin(name) || is_extension_function(name.name)) &&
+         (is_postgres_function(name.name) || !routines_named(name.name).empty());
+}
+
 std::optional<Type> conversion_named(std::string_view name) {
   for (const TypeId id : {date, text, int2, int4, int8, float8, boolean, timestamp_tz, pg_lsn}) {
     if (name == internal_name(id)) return id;
@@ -136,8 +141,7 @@ const Expression* NodeBinder::call_any_function(const ast::FunctionCall& call, E
   }
   reject(!call.is_positional() && has_builtins && is_postgres_function(name),
          "a named or VARIADIC argument of a built-in function");
-  if (call.is_positional() && arguments.size() == 1 && of_system.empty() &&
-      !(has_builtins && (is_postgres_function(name) || !routines_named(name).empty()))) {
+  if (call.is_positional() && arguments.size() == 1 && of_system.empty() && !is_builtin_function(call.name)) {
     if (const Expression* converted = call_type(call, arguments.front())) return converted;
   }
   if (!call.is_positional() || (!has_builtins && of_system.empty()))
@@ -224,6 +228,7 @@ const Expression* NodeBinder::bind_aggregate(std::string_view name, const ast::F
     unsupported(fmt::format("ORDER BY in {}", name));
   NodeBinder inner(binder_, scope_);
   inner.inside_aggregate_ = true;
+  scope_.begin_aggregate();
   const Operands arguments = inner.bind_arguments(name, call.arguments);
   const Expression* filter =
       call.filter == nullptr ? nullptr : binder_.require(inner.bind(*call.filter), boolean, "FILTER");

@@ -112,9 +112,9 @@ int sign_of_infinity(const ast::Expr& node) {
 Type comparison_type(std::string_view symbol, const Expression* left, const Expression* right) {
   static const Routines comparisons = [] {
     Routines all;
-    for (const TypeId id :
-         {int4,  int8, int2, text,      bpchar,       name,     numeric,     float8, oid,   boolean,
-          bytea, uuid, date, timestamp, timestamp_tz, interval, time_of_day, inet,   jsonb, pg_lsn}) {
+    for (const TypeId id : {int4,        int8,    int2,  text,   bpchar, name,      numeric,      float8,
+                            oid,         boolean, bytea, uuid,   date,   timestamp, timestamp_tz, interval,
+                            time_of_day, inet,    jsonb, pg_lsn, bit,    varbit,    xid8}) {
       all.push_back({.parameters = {id, id}, .result = boolean});
     }
     return all;

@@ -10,6 +10,7 @@
 #include "sql/expression/records.h"
 #include "sql/expression/strict.h"
 #include "sql/expression/tree.h"
+#include "sql/types/codecs/codec.h"
 #include "sql/types/enumeration.h"
 #include "sql/types/error.h"
 #include "sql/types/modifier.h"
@@ -89,6 +90,8 @@ const Expression* NodeBinder::bind(const ast::Literal& literal) {
       return make_constant(int4, Value::of_integer(literal.integer), arena_);
     case Kind::number:
       return make_number(literal.text, arena_);
+    case Kind::bits:
+      return make_constant(bit, parse_text(bit, arena_.copy(literal.text), {}, arena_), arena_);
     case Kind::string:
       return binder_.quoted(literal);
   }

@@ -114,7 +114,8 @@ const Expression* Binder::coerce_unknown(const Expression& expression, Type type
                        {}, arena_);
     }
     const bool is_quoted = is_literal && !type.is_array;
-    if (is_quoted && (is_in_view_ || reads_stored_text_)) return make_stored_reference(name, type, arena_);
+    if (is_literal && (is_in_view_ || reads_stored_text_ || !is_own))
+      return make_stored_reference(name, type, arena_);
     const Expression* lookup = make_cast(name, type, Coercion::explicit_cast, arena_);
     // Tools name functions and operators of PostgreSQL that we lack, in conditions that no row reaches.
     if (!type.is(TypeId::regclass) && !type.is(TypeId::regnamespace) && !type.is(TypeId::regrole) &&

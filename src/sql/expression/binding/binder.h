@@ -62,6 +62,8 @@ class Scope {
   virtual const Expression* qualified_column(const ast::ColumnRef& name) {
     return column(name.table, name.column);
   }
+  // Before the arguments of a built-in aggregate are bound.
+  virtual void begin_aggregate() {}
   // The arguments were bound in this same scope, and hold no aggregate.
   virtual const Expression* aggregate(const AggregateCall& call) = 0;
   virtual PlannedSubquery subquery(const ast::SubqueryExpr& link) = 0;

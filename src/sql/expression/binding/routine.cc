@@ -157,6 +157,7 @@ Routines builtin_routines() {
                                 identifier_routines(),
                                 time_of_day_routines(),
                                 binary_string_routines(),
+                                bit_string_routines(),
                                 trigonometric_routines(),
                                 bucket_routines(),
                                 period_routines()}) {

@@ -16,7 +16,8 @@ class Binder;
 
 namespace ast {
 struct Expr;
-}
+struct ObjectName;
+}  // namespace ast
 
 // A routine that names these takes arrays of any type. All stand for one type of element, which is the common
 // type of the arguments in their places.
@@ -50,6 +51,7 @@ using Routines = std::vector<Routine>;
 Routines number_routines();
 Routines string_routines();
 Routines binary_string_routines();
+Routines bit_string_routines();
 Routines pattern_routines();
 Routines datetime_routines();
 Routines calendar_routines();
@@ -80,6 +82,9 @@ inline constexpr std::string_view plain_set_config_name = "spillway_set_plain_co
 
 // Whether PostgreSQL 15 has a function of this name that is meant to be called from SQL.
 bool is_postgres_function(std::string_view name);
+
+// Whether a call by that name can mean a function that is built in, here or in PostgreSQL.
+bool is_builtin_function(const ast::ObjectName& name);
 
 // The domain that any_element stands for. Zero unless all the arguments that have a type agree on one.
 uint32_t deduce_domain(std::span<const Type> parameters, Expressions arguments);

@@ -86,7 +86,19 @@ bool casts_by_function(Type from, Type to) {
   const bool to_string = category_of(to) == TypeCategory::string;
   if (from_string && to_string) return !(from.is(text) || from.is(varchar)) || declared_size(to) > 0;
   if (from_string || to_string) return (from.is(boolean) && !to.is(name)) || to.is(regclass);
+  if (category_of(from) == TypeCategory::bit_string && category_of(to) == TypeCategory::bit_string)
+    return false;
   return !(from.is(int4) && to.is(oid)) && !(from.is(oid) && to.is(int4));
+}
+
+// Those functions need the session, and so are not among the routines here.
+std::optional<Type> result_of_id_function(std::string_view name) {
+  if (name == "txid_current_snapshot") return txid_snapshot;
+  if (name == "pg_current_snapshot") return pg_snapshot;
+  if (name.ends_with("_visible_in_snapshot")) return boolean;
+  if (name.starts_with("txid_current") || name.starts_with("txid_snapshot_")) return int8;
+  if (name.starts_with("pg_current_xact_id") || name.starts_with("pg_snapshot_")) return xid8;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -116,6 +128,8 @@ TermPointer Analyzer::analyze(const ast::Literal& constant) {
   if (constant.kind == Kind::boolean) return make({literal, boolean, constant.integer != 0 ? "t" : "f"});
   if (constant.kind == Kind::string) return make({literal, unknown, std::string(constant.text)});
   Arena arena;
+  if (constant.kind == Kind::bits)
+    return make({literal, bit, std::string(parse_text(bit, constant.text, {}, arena).bytes())});
   const Expression& number = *make_number(constant.text, arena);
   Term term{literal, number.type};
   append_text(number.type, number.constant, TimeZone(), term.text);
@@ -402,6 +416,8 @@ TermPointer Analyzer::analyze(const ast::FunctionCall& written) {
       term.type = function.find("jsonb") != std::string_view::npos ? jsonb : json;
   } else if (function == "num_nulls" || function == "num_nonnulls" || function == "pg_trigger_depth") {
     term.type = int4;
+  } else if (const std::optional<Type> type = result_of_id_function(function)) {
+    term.type = *type;
   } else if (function == "concat_ws" || function == "format") {
     require_valid(!term.arguments.empty());
     term.arguments[0] = converted(term.arguments[0], text);

@@ -7,24 +7,17 @@
 #include "sql/types/error.h"
 #include "sql/types/hash_table.h"
 #include "sql/types/json/json.h"
+#include "sql/types/json/json_path.h"
 
 namespace spillway::sql {
 namespace {
 
 using enum TypeId;
 
-// Equal scalars have the same one. In the canonical form only numbers can be spelt in two ways, as 1.0 and 1.
-std::string_view scalar_identity(Json scalar) {
-  std::string_view digits = scalar.text();
-  if (scalar.kind() != Json::Kind::number || digits.find('.') == std::string_view::npos) return digits;
-  digits = digits.substr(0, digits.find_last_not_of('0') + 1);
-  return digits.ends_with('.') ? digits.substr(0, digits.size() - 1) : digits;
-}
-
 bool contains_part(Json outer, Json inner, size_t depth) {
   check_json_depth(depth);
   if (outer.kind() != inner.kind()) return false;
-  if (inner.is_scalar()) return scalar_identity(outer) == scalar_identity(inner);
+  if (inner.is_scalar()) return outer.identity() == inner.identity();
   if (inner.kind() == Json::Kind::object) {
     // Both have their keys in the same order.
     JsonParts present(outer);
@@ -40,14 +33,14 @@ bool contains_part(Json outer, Json inner, size_t depth) {
   std::vector<Json> others;
   for (JsonParts present(outer); present.next();) {
     if (present.value().is_scalar()) {
-      scalars.insert(scalar_identity(present.value()));
+      scalars.insert(present.value().identity());
     } else {
       others.push_back(present.value());
     }
   }
   for (JsonParts sought(inner); sought.next();) {
     const auto contains_it = [&](Json other) { return contains_part(other, sought.value(), depth + 1); };
-    if (sought.value().is_scalar() ? !scalars.contains(scalar_identity(sought.value()))
+    if (sought.value().is_scalar() ? !scalars.contains(sought.value().identity())
                                    : std::ranges::none_of(others, contains_it))
       return false;
   }
@@ -331,6 +324,11 @@ std::string jsonb_pretty(std::string_view whole) {
   return out;
 }
 
+Value matches_path(std::string_view document, std::string_view path) {
+  const std::optional<bool> matches = JsonPath(path).matches(Json(document));
+  return matches ? Value::of_bool(*matches) : Value::null();
+}
+
 }  // namespace
 
 Routines jsonb_routines() {
@@ -356,6 +354,8 @@ Routines jsonb_routines() {
       {"jsonb_pretty", {jsonb}, text, strict<jsonb_pretty>},
       {"jsonb_set", {jsonb, texts, jsonb}, jsonb, strict<jsonb_set>},
       {"jsonb_set", {jsonb, texts, jsonb, boolean}, jsonb, strict<jsonb_set_if>},
+      {"@@", {TypeId::jsonb, TypeId::jsonpath}, TypeId::boolean, strict<matches_path>},
+      {"@@", {TypeId::text, TypeId::text}, TypeId::boolean, nullptr},
       {"json_strip_nulls", {TypeId::json}, TypeId::json, strict<json_strip_nulls>},
       {"jsonb_strip_nulls", {jsonb}, jsonb, strict<jsonb_strip_nulls>},
   };

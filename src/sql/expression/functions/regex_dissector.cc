@@ -19,6 +19,13 @@ size_t copies_for(const Quantifier& quantifier) {
   return quantifier.most.value_or(std::max<size_t>(quantifier.least, 1));
 }
 
+bool is_word_edge(std::string_view text, size_t position) {
+  const auto is_in_word = [&](size_t place) {
+    return place < text.size() && (absl::ascii_isalnum(text[place]) || text[place] == '_');
+  };
+  return is_in_word(position - 1) != is_in_word(position);
+}
+
 }  // namespace
 
 RegexDissector::RegexDissector(std::span<const RegexToken> tokens, const RE2::Options& options)
@@ -127,7 +134,10 @@ void RegexDissector::follow_links(StateId first, StateId last, Direction directi
     }
     const auto [test, next] = test_after(state, direction);
     if (test == nullptr || test->kind == Kind::character) continue;
-    if (position == (test->kind == Kind::text_begin ? 0 : text_.size())) activate(next);
+    if (test->kind == Kind::word_edge ? is_word_edge(text_, position)
+                                      : position == (test->kind == Kind::text_begin ? 0 : text_.size())) {
+      activate(next);
+    }
   }
 }
 

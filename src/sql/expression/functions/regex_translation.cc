@@ -174,6 +174,10 @@ class Translator {
       // RE2's own \s lacks the vertical tab.
       const Text spaces = escaped == 's' ? "[:space:]" : "[:^space:]";
       out_ += is_in_brackets ? std::string(spaces) : fmt::format("[{}]", spaces);
+    } else if (escaped == 'y' && !is_in_brackets) {
+      reject(is_unicode_, R"(\y on a text that is not plain ASCII)");
+      out_ += R"(\b)";
+      follows_atom_ = false;
     } else if (absl::ascii_ispunct(escaped) || absl::StrContains(" dDwWfnrtv", escaped)) {
       out_ += {'\\', escaped};
     } else {

@@ -83,6 +83,7 @@ class Parser {
 
   RegexNode atom() {
     const std::string& text = tokens_[next_++].text;
+    if (text == R"(\b)") return {Kind::word_edge};
     if (text == "^" || text == "$") return {text == "^" ? Kind::text_begin : Kind::text_end};
     if (text.starts_with('(')) {
       const size_t number = text == "(" ? ++groups_ : 0;

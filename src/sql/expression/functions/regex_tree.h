@@ -11,7 +11,7 @@
 namespace spillway::sql {
 
 struct RegexNode {
-  enum class Kind { character, text_begin, text_end, sequence, alternatives, repetition, group };
+  enum class Kind { character, text_begin, text_end, word_edge, sequence, alternatives, repetition, group };
 
   Kind kind;
   std::vector<RegexNode> children = {};

@@ -1,4 +1,6 @@
 // Functions that ask the session: the time, randomness, settings, and what drivers want to know.
+#include <absl/strings/ascii.h>
+
 #include "sql/expression/binding/routine.h"
 #include "sql/expression/strict.h"
 #include "sql/settings/parameters.h"
@@ -29,7 +31,11 @@ Text random_uuid(Call call) {
 std::string current_setting(Call call, Text name) { return call.host().setting(name); }
 
 Value setting_if_any(Call call, Text name, bool may_be_missing) {
-  if (may_be_missing && !call.host().has_setting(name)) return Value::null();
+  // That one is known only so that a dump of PostgreSQL 17 can turn it off. An application that finds it goes on to
+  // set it, where it would otherwise use idle_in_transaction_session_timeout.
+  const bool is_usable =
+      call.host().has_setting(name) && absl::AsciiStrToLower(std::string(name)) != "transaction_timeout";
+  if (may_be_missing && !is_usable) return Value::null();
   return Value::of_bytes(call.arena().copy(call.host().setting(name)));
 }
 

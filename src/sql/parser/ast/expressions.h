@@ -22,11 +22,11 @@ using Exprs = List<Expr>;
 
 struct Literal {
   // An `integer` fits 32 bits. Every other number is a `number`.
-  enum class Kind : uint8_t { null, boolean, integer, number, string };
+  enum class Kind : uint8_t { null, boolean, integer, number, string, bits };
 
   Kind kind = Kind::null;
   int32_t integer = 0;     // Of an integer, and 1 or 0 of a boolean.
-  std::string_view text;   // Of a number or a string.
+  std::string_view text;   // Of a number or a string. That of bits begins with b or x.
   uint32_t offset = 0;     // In the statement's text.
   bool is_stored = false;  // Of a string in a text from the catalog.
 };

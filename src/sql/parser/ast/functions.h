@@ -96,6 +96,7 @@ struct AlterTriggerStmt {
   std::string_view trigger;  // Empty for all.
   std::string_view value;    // The new name, the comment, or the letter of pg_trigger.tgenabled.
   bool if_exists = false;
+  bool includes_foreign_keys = false;  // ALL, as opposed to USER.
 };
 
 }  // namespace spillway::sql::ast

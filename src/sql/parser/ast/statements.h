@@ -21,7 +21,8 @@ struct Stmt
             ReassignOwnedStmt, DropOwnedStmt, struct LockStmt, struct PrepareStmt, struct ExecuteStmt,
             struct CreateFunctionStmt, struct AlterFunctionStmt, struct CreateAggregateStmt, struct DoStmt,
             struct CallStmt, struct CreateCompositeStmt, struct CreateTriggerStmt, struct AlterTriggerStmt,
-            struct PublicationStmt, struct ReplicaIdentityStmt, struct RefusedStmt> {};
+            struct PublicationStmt, struct SubscriptionStmt, struct ReplicaIdentityStmt, struct RefusedStmt> {
+};
 
 struct PublicationStmt {
   enum class Action : uint8_t { create, add_tables, drop_tables, set, drop, set_owner };
@@ -37,6 +38,31 @@ struct PublicationStmt {
   bool all_tables = false;
   bool if_exists = false;
   std::string_view owner = {};
+};
+
+struct SubscriptionStmt {
+  // ENABLE and DISABLE are `enable`, with the option `enabled`.
+  enum class Action : uint8_t {
+    create,
+    drop,
+    enable,
+    set_options,
+    set_connection,
+    set_publications,
+    add_publications,
+    drop_publications,
+    refresh,
+    skip,
+    rename,
+    set_owner
+  };
+
+  Action action;
+  std::string_view name;
+  std::string_view value = {};  // The connection string, the new name or the new owner.
+  Identifiers publications = {};
+  List<Option> options = {};
+  bool if_exists = false;
 };
 
 struct ReplicaIdentityStmt {

@@ -90,8 +90,10 @@ Expr Transformer::literal(const PgQuery__AConst& constant) {
       return make<Expr>(ast::Literal{number, 0, text(constant.fval->fval), offset});
     case PG_QUERY__A__CONST__VAL_SVAL:
       return make<Expr>(ast::Literal{string, 0, text(constant.sval->sval), offset, is_stored_text_});
+    case PG_QUERY__A__CONST__VAL_BSVAL:
+      return make<Expr>(ast::Literal{bits, 0, text(constant.bsval->bsval), offset});
     default:
-      unsupported("a bit string");
+      unsupported("a constant of this kind");
   }
 }
 

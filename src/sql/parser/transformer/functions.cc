@@ -21,10 +21,11 @@ std::string_view enabled_letter(PgQuery__AlterTableType action) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableReplicaTrig:
       return "R";
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigAll:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigUser:
       return "D";
     default:
-      return {};  // Also DISABLE TRIGGER ALL, which would have to switch foreign keys off.
+      return {};
   }
 }
 
@@ -83,7 +84,10 @@ std::optional<ast::AlterTriggerStmt> Transformer::trigger_change(const RawNode& 
   const PgQuery__AlterTableCmd& command = *raw.cmds[0]->alter_table_cmd;
   const std::string_view letter = enabled_letter(command.subtype);
   if (letter.empty()) return std::nullopt;
-  return {{Action::enable, table_name(*raw.relation), text(command.name), letter, raw.missing_ok != 0}};
+  const bool is_all = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigAll ||
+                      command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigAll;
+  return {
+      {Action::enable, table_name(*raw.relation), text(command.name), letter, raw.missing_ok != 0, is_all}};
 }
 
 ast::CreateFunctionStmt Transformer::create_function(const PgQuery__CreateFunctionStmt& raw) {

@@ -65,6 +65,7 @@ Stmt Transformer::statement_or_refusal(const RawNode& node) try {
 
 Stmt Transformer::statement(const RawNode& node) {
   if (const std::optional<Stmt> made = function_statement(node)) return *made;
+  if (const auto made = subscription_statement(node)) return make<Stmt>(*made);
   if (const auto made = publication_statement(node)) return make<Stmt>(*made);
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_CREATE_STMT:

@@ -121,6 +121,7 @@ class Transformer {
   std::string_view role_name(const PgQuery__RoleSpec* role);  // Empty for null.
 
   // functions.cc. The first two give nothing for a statement of another kind.
+  std::optional<ast::SubscriptionStmt> subscription_statement(const RawNode& node);
   std::optional<ast::PublicationStmt> publication_statement(const RawNode& node);
   std::optional<ast::Stmt> function_statement(const RawNode& node);
   std::optional<ast::AlterTriggerStmt> trigger_change(const RawNode& node);

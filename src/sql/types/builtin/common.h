@@ -11,6 +11,8 @@ extern const ModifierRules without_modifier;
 // For the types whose order is that of Value::integer().
 extern const TypeOrder integer_order;
 extern const TypeOrder array_order;
+// For those whose bytes have no zero.
+extern const TypeOrder string_order;
 
 [[noreturn]] void fail_invalid_text(TypeId id, std::string_view text);
 [[noreturn]] void fail_text_out_of_range(TypeId id, std::string_view text);

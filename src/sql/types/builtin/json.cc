@@ -3,6 +3,7 @@
 #include "sql/types/builtin/common.h"
 #include "sql/types/builtin/registry.h"
 #include "sql/types/integer_key.h"
+#include "sql/types/json/json_path.h"
 #include "sql/types/utf8.h"
 
 namespace spillway::sql {
@@ -12,6 +13,7 @@ constexpr char jsonb_version = 1;  // Its binary form is this, and then its text
 
 Value json_from_text(Type type, std::string_view text, const TimeContext& /*time*/, Arena& arena) {
   if (type.is(TypeId::jsonb)) return Value::of_bytes(arena.copy(canonical_json(text)));
+  if (type.is(TypeId::jsonpath)) return Value::of_bytes(arena.copy(JsonPath(text).text()));
   check_json(text);
   return Value::of_bytes(text);
 }
@@ -19,7 +21,7 @@ Value json_from_text(Type type, std::string_view text, const TimeContext& /*time
 void json_as_text(Value value, const TimeZone& /*zone*/, std::string& out) { out += value.bytes(); }
 
 Value json_from_binary(Type type, std::string_view bytes, Arena& arena) {
-  if (type.is(TypeId::jsonb)) {
+  if (!type.is(TypeId::json)) {
     if (!bytes.starts_with(jsonb_version))
       fail(sqlstate::invalid_binary_representation, "unsupported jsonb version number");
     bytes.remove_prefix(1);
@@ -84,8 +86,9 @@ size_t jsonb_key_size(Type type, Bytes key, char flip) {
 }
 
 // Two texts of json may differ and mean the same, so PostgreSQL gives the type no order.
-void refuse_json_key(Type /*type*/, Value /*value*/, std::string& /*key*/) {
-  fail(sqlstate::undefined_function, "could not identify an equality operator for type json");
+void refuse_json_key(Type type, Value /*value*/, std::string& /*key*/) {
+  fail(sqlstate::undefined_function, "could not identify an equality operator for type {}",
+       internal_name(type.id));
 }
 
 constexpr TypeOrder no_json_order{compare_by_keys, refuse_json_key, jsonb_key_size, KeyRecovery::impossible};
@@ -122,6 +125,22 @@ constexpr TypeDescriptor jsonb_descriptor{
     .append_binary = jsonb_as_binary,
     .modifier = without_modifier,
     .order = jsonb_order,
+    .storage = Storage::sized,
+};
+
+constexpr TypeDescriptor jsonpath_descriptor{
+    .internal_name = "jsonpath",
+    .sql_name = "jsonpath",
+    .array_oid = 4073,
+    .declared_size = -1,
+    .category = TypeCategory::other,
+    .is_preferred = false,
+    .parse_text = json_from_text,
+    .append_text = json_as_text,
+    .parse_binary = json_from_binary,
+    .append_binary = jsonb_as_binary,
+    .modifier = without_modifier,
+    .order = no_json_order,
     .storage = Storage::sized,
 };
 

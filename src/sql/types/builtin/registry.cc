@@ -11,6 +11,8 @@ namespace {
 // It has no default, so that a TypeId without a descriptor fails to compile.
 constexpr const TypeDescriptor* find_descriptor(TypeId id) {
   switch (id) {
+    case TypeId::bit:
+      return &bit_descriptor;
     case TypeId::boolean:
       return &boolean_descriptor;
     case TypeId::bpchar:
@@ -41,6 +43,8 @@ constexpr const TypeDescriptor* find_descriptor(TypeId id) {
       return &json_descriptor;
     case TypeId::jsonb:
       return &jsonb_descriptor;
+    case TypeId::jsonpath:
+      return &jsonpath_descriptor;
     case TypeId::name:
       return &name_descriptor;
     case TypeId::numeric:
@@ -87,8 +91,16 @@ constexpr const TypeDescriptor* find_descriptor(TypeId id) {
       return &unknown_descriptor;
     case TypeId::uuid:
       return &uuid_descriptor;
+    case TypeId::varbit:
+      return &varbit_descriptor;
     case TypeId::varchar:
       return &varchar_descriptor;
+    case TypeId::pg_snapshot:
+      return &pg_snapshot_descriptor;
+    case TypeId::txid_snapshot:
+      return &txid_snapshot_descriptor;
+    case TypeId::xid8:
+      return &xid8_descriptor;
   }
   return nullptr;
 }

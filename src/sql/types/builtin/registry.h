@@ -5,6 +5,7 @@
 
 namespace spillway::sql {
 
+extern const TypeDescriptor bit_descriptor;
 extern const TypeDescriptor boolean_descriptor;
 extern const TypeDescriptor bpchar_descriptor;
 extern const TypeDescriptor bytea_descriptor;
@@ -20,6 +21,7 @@ extern const TypeDescriptor int8_descriptor;
 extern const TypeDescriptor interval_descriptor;
 extern const TypeDescriptor json_descriptor;
 extern const TypeDescriptor jsonb_descriptor;
+extern const TypeDescriptor jsonpath_descriptor;
 extern const TypeDescriptor name_descriptor;
 extern const TypeDescriptor numeric_descriptor;
 extern const TypeDescriptor oid_descriptor;
@@ -43,6 +45,10 @@ extern const TypeDescriptor timestamp_descriptor;
 extern const TypeDescriptor timestamp_tz_descriptor;
 extern const TypeDescriptor unknown_descriptor;
 extern const TypeDescriptor uuid_descriptor;
+extern const TypeDescriptor varbit_descriptor;
 extern const TypeDescriptor varchar_descriptor;
+extern const TypeDescriptor pg_snapshot_descriptor;
+extern const TypeDescriptor txid_snapshot_descriptor;
+extern const TypeDescriptor xid8_descriptor;
 
 }  // namespace spillway::sql

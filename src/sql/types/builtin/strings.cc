@@ -92,11 +92,12 @@ void append_unpadded_key(Type type, Value value, std::string& key) {
 
 constexpr ModifierRules longest_length{encode_length, limit_length, spell_length};
 constexpr ModifierRules exact_length{encode_length, limit_and_pad, spell_length};
-constexpr TypeOrder string_order{compare_bytes, append_string_key, string_key_size, KeyRecovery::text};
 constexpr TypeOrder unpadded_order{compare_unpadded, append_unpadded_key, string_key_size,
                                    KeyRecovery::impossible};
 
 }  // namespace
+
+constexpr TypeOrder string_order{compare_bytes, append_string_key, string_key_size, KeyRecovery::text};
 
 constexpr TypeDescriptor text_descriptor{
     .internal_name = "text",

@@ -62,6 +62,13 @@ std::string_view Json::kind_name() const {
   return names.at(static_cast<size_t>(kind()));
 }
 
+// In the canonical form only numbers can be spelt in two ways, as 1.0 and 1.
+std::string_view Json::identity() const {
+  if (kind() != Kind::number || text_.find('.') == std::string_view::npos) return text_;
+  const std::string_view digits = text_.substr(0, text_.find_last_not_of('0') + 1);
+  return digits.ends_with('.') ? digits.substr(0, digits.size() - 1) : digits;
+}
+
 std::string Json::unquoted() const {
   if (text_.size() < 2) return {};
   return text_.find('\\') == std::string_view::npos ? std::string(text_.substr(1, text_.size() - 2))

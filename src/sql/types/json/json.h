@@ -28,6 +28,9 @@ class Json {
   std::string_view kind_name() const;
   bool is_scalar() const { return kind() < Kind::array; }
 
+  // Of a scalar in a jsonb. Equal ones have the same.
+  std::string_view identity() const;
+
   // Of a string, without its quotes and escapes.
   std::string unquoted() const;
   bool is_string(std::string_view content) const;

@@ -1,0 +1,66 @@
+// Sessions counts the clients that have logged in, and finds them for cancel requests. Any thread
+// may call it.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "io/environment.h"
+#include "pgwire/queries/connection.h"
+#include "sql/activity/dormant_activity.h"
+#include "sql/activity/stops.h"
+#include "sql/types/hash_table.h"
+
+namespace spillway::pgwire {
+
+class Sessions {
+ public:
+  // The second limit is for those that come directly, and so need a descriptor.
+  Sessions(io::Environment& environment, size_t limit, size_t direct_limit)
+      : environment_(environment), limit_(limit), direct_limit_(direct_limit) {}
+
+  // Takes a place, if one is free, until leave(). The last few are the administrator's, who must be
+  // able to get in and drop whoever has taken the others. A read-only user may have half of the places that
+  // other users leave, so that no report can keep the ledger out.
+  std::optional<CancelKey> enter(const sql::User& user) { return enter(user, direct_ids, std::nullopt); }
+  // For a client of a gateway. It keeps its id under later primaries, so that must be one which they do not give
+  // out, and has a part of the epoch.
+  std::optional<CancelKey> enter_through_gateway(const sql::User& user, const sql::Engine& engine);
+  // Under the key that it has had. It also fails if the id is taken, which needs 128 epochs in between.
+  std::optional<CancelKey> enter_again(const sql::User& user, CancelKey key) { return enter(user, {}, key); }
+  void leave(CancelKey key, const sql::User& user);
+  void route_cancels(CancelKey key, Connection& connection);
+  void route_cancels(CancelKey key, sql::DormantActivity& dormant);
+
+  // Does nothing unless the key is right.
+  void cancel(CancelKey key);
+
+  size_t size() const;
+
+ private:
+  struct Entry {
+    int32_t secret = 0;
+    Connection* connection = nullptr;
+    sql::DormantActivity* dormant = nullptr;
+  };
+
+  struct IdRange {
+    int32_t first;
+    int32_t size;
+    const sql::Stops* stops;  // May be null.
+  };
+  static constexpr IdRange direct_ids{1, sql::first_gateway_backend_id - 1, nullptr};
+
+  std::optional<CancelKey> enter(const sql::User& user, IdRange ids, std::optional<CancelKey> earlier);
+
+  io::Environment& environment_;
+  const size_t limit_;
+  const size_t direct_limit_;
+  mutable std::mutex mutex_;
+  sql::HashMap<int32_t, Entry> entries_;
+  sql::HashMap<std::string, size_t> places_of_users_;
+  size_t direct_count_ = 0;
+  uint64_t ids_given_ = 0;
+};
+
+}  // namespace spillway::pgwire
