@@ -1,4 +1,4 @@
-"""What the fixtures hold from 0.4.0 on: definitions that later versions store in another way, or no longer accept.
+"""What the fixtures of 0.4.0 hold: definitions that later versions store in another way, or no longer accept.
 
 Each is in the schema `old`, on a table of its own, so that a test can change one without meeting the others."""
 import psycopg
@@ -48,6 +48,7 @@ STATEMENTS = """
 
 
 def write_definitions(cluster: Cluster) -> None:
+    """Only 0.4.0 takes them all."""
     with cluster.connect() as connection:
         for statement in STATEMENTS.strip().splitlines():
             connection.execute(statement)

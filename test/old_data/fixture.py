@@ -11,8 +11,8 @@ from pathlib import Path
 from harness import Cluster, eventually
 from harness.rig import private_network
 
+from .bound_names import write_bound_names
 from .churn import churn, churning, create_churn, rounds_done
-from .definitions import write_definitions
 from .history import write_history
 from .objects import write_objects
 
@@ -29,8 +29,9 @@ def entries(stage):
 
 
 def write(directory):
+    """Through a gateway, so that the outcomes of its requests are among the data."""
     with private_network(), Cluster(port=PORT, storage_nodes=6, memory_nodes=1, standbys=1, log_limit="16MiB",
-                                    archive=directory / "archive") as cluster:
+                                    archive=directory / "archive", gateways=1) as cluster:
         cluster.sql("CREATE TABLE entry (id int PRIMARY KEY, stage text NOT NULL, amount numeric CHECK (amount >= 0), memo text)")
         cluster.sql("CREATE INDEX by_amount ON entry (amount)")
         cluster.sql("CREATE TABLE note (id serial PRIMARY KEY, body text DEFAULT 'none')")
@@ -38,7 +39,7 @@ def write(directory):
         write_objects(cluster)
         create_churn(cluster)
         write_history(cluster)
-        write_definitions(cluster)
+        write_bound_names(cluster)
         rounds = {}
         for stage in STAGES:
             if stage == "archive":  # A time to restore to, well clear of the commits on either side.
@@ -68,6 +69,7 @@ def write(directory):
             fixture.add(directory / "times.json", "times.json")
             fixture.add(directory / "rounds.json", "rounds.json")
             fixture.addfile(tarfile.TarInfo("has-objects"))
+            fixture.addfile(tarfile.TarInfo("has-bound-names"))
             for name, path in dict(cluster=cluster.directory, backups=directory / "backups", archive=directory / "archive").items():
                 fixture.add(path, name, filter=lambda file: None if file.name.endswith((".pid", ".tmp")) or "/logs/" in file.name else file)
 

@@ -5,12 +5,13 @@ from backup.tools import is_archived
 from harness import Cluster, eventually, run_spillway
 from harness.marks import needs_root
 
+from .bound_names import check_bound_names, check_feed_of_columns
 from .churn import check_churn
 from .definitions import check_definitions
 from .fixture import STAGES, entries
 from .history import check_history
 from .objects import check_feed, check_objects
-from .unpacked import has_definitions, has_history, has_objects, old_cluster, rounds_before, time_after
+from .unpacked import has_bound_names, has_churn, has_definitions, has_history, has_objects, old_cluster, rounds_before, time_after
 
 
 def restored(*source):
@@ -26,6 +27,9 @@ def check(old, cluster, stage, later_notes=()):
         check_objects(cluster)
     if has_definitions(old):
         check_definitions(cluster)
+    if has_bound_names(old):
+        check_bound_names(cluster)
+    if has_churn(old):
         check_churn(cluster, rounds_before(old, stage))
     rows = entries(stage)
     with cluster.connect(user="clerk", password="counting-house") as clerk:
@@ -54,11 +58,12 @@ def test_an_old_backup_says_why_no_keepers_can_confirm_the_end_of_its_archive(ol
     assert checked.returncode == 1 and "does not name them" in checked.stdout + checked.stderr
 
 
-@pytest.mark.parametrize("old", ["b691af1-killed", "b691af1-stopped", "f4e54188-killed", "f4e54188-stopped", "2e74e7a8-killed"], indirect=True)
+@pytest.mark.parametrize("old", ["b691af1-killed", "b691af1-stopped", "f4e54188-killed", "f4e54188-stopped", "2e74e7a8-killed",
+                                 "a50630f4-killed"], indirect=True)
 def test_an_archive_is_restored_to_a_time(old):
     with restored("--from", old / "backups" / "full", "--from-archive", old / "archive", "--until", time_after(old, "incremental")) as copy:
         check(old, copy, "incremental")
-        assert copy.sql("SELECT wal_status FROM pg_replication_slots") == has_objects(old) * [("lost",)]
+        assert copy.sql("SELECT wal_status FROM pg_replication_slots") == (has_objects(old) + has_bound_names(old)) * [("lost",)]
 
 
 @needs_root
@@ -66,8 +71,10 @@ def test_a_cluster_opens_and_goes_on_with_its_backups_and_its_archive(old):
     with old_cluster(old) as cluster:
         with cluster:
             check(old, cluster, "archive")
-            if has_definitions(old):  # The slots of 0.3.0 are lost.
+            if has_churn(old):  # The slots of 0.3.0 are lost.
                 check_feed(cluster)
+            if has_bound_names(old):
+                check_feed_of_columns(cluster)
             cluster.sql("INSERT INTO note (body) VALUES ('upgraded')")
             taken = cluster.run("backup", "--to", old / "backups" / "new", "--base", "incremental")
             assert "incremental" in taken.stdout

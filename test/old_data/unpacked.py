@@ -20,9 +20,19 @@ def has_objects(old: Path) -> bool:
     return (old / "has-objects").exists()
 
 
-def has_definitions(old: Path) -> bool:
-    """Whether it holds what definitions.py and churn.py write. Those before 0.4.0 do not."""
+def has_churn(old: Path) -> bool:
+    """Whether it holds what churn.py writes. Those before 0.4.0 do not."""
     return (old / "rounds.json").exists()
+
+
+def has_bound_names(old: Path) -> bool:
+    """Whether it holds what bound_names.py writes, and has a gateway. Those before 0.5.0 do not."""
+    return (old / "has-bound-names").exists()
+
+
+def has_definitions(old: Path) -> bool:
+    """Whether it holds what definitions.py writes. Only those of 0.4.0 do."""
+    return has_churn(old) and not has_bound_names(old)
 
 
 def rounds_before(old: Path, stage: str) -> int:
@@ -43,6 +53,6 @@ def old_cluster(old: Path) -> Iterator[Cluster]:
     (old / "cluster" / "cluster.json").write_text(json.dumps(manifest))
     with private_network():
         cluster = Cluster(port=PORT, storage_nodes=6, memory_nodes=1, standbys=int(has_history(old)), log_limit="16MiB",
-                          archive=old / "archive")
+                          archive=old / "archive", gateways=1 if has_bound_names(old) else None)
         (old / "cluster").replace(cluster.directory)
         yield cluster
