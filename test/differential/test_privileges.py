@@ -180,6 +180,15 @@ def test_a_role_is_dropped_once_nothing_is_left_to_it(office):
         office.check(statement)
 
 
+@pytest.mark.parametrize("inherits", ["INHERIT", "NOINHERIT"])
+def test_a_member_takes_away_nothing_that_others_have_granted_to_its_group(office, inherits):
+    for statement in [
+            f"CREATE ROLE leaver; GRANT leaver TO cyd; ALTER ROLE cyd {inherits}", "GRANT SELECT, UPDATE (x) ON t TO leaver",
+            "GRANT ALL ON SCHEMA public TO leaver", "SET SESSION AUTHORIZATION cyd; SET ROLE leaver; DROP OWNED BY leaver",
+            "RESET SESSION AUTHORIZATION", *STATE, "DROP OWNED BY leaver; DROP ROLE leaver", *STATE]:
+        office.check(statement)
+
+
 def test_bad_statements_fail_alike(office):
     for statement in [
             "GRANT flying ON t TO bob", "GRANT EXECUTE ON t TO bob", "GRANT USAGE ON t TO bob", "GRANT DELETE (x) ON t TO bob",

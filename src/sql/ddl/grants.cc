@@ -152,7 +152,8 @@ class GrantRequest {
     for (const std::string& grantee : grantees_) {
       grant.grantee = grantee;
       if (!statement_.is_grant) {
-        acl.revoke(grant, statement_.cascade, RoleInheritance{session_});
+        if (grant.grantor.empty()) continue;  // The user may revoke none of it.
+        revoke_as_user(acl, grant, statement_.cascade, session_);
       } else if (statement_.grant_option && grantee == every_role) {
         fail(sqlstate::invalid_grant_operation, "grant options can only be granted to roles");
       } else {
@@ -206,6 +207,18 @@ std::vector<std::shared_ptr<const Object>> find_targets(const ast::GrantStmt& st
 
 bool RoleInheritance::operator()(std::string_view member, std::string_view role) const {
   return member == role || session.rights.authority_of(member).has(role);
+}
+
+bool may_revoke(const Acl& acl, const Grant& grant, SessionState& session) {
+  const Authority& user = session.rights.authority();
+  return user.may_become(grant.grantor) || user.has(acl.owner);
+}
+
+void revoke_as_user(Acl& acl, const Grant& grant, bool cascade, SessionState& session) {
+  if (!may_revoke(acl, grant, session))
+    fail(sqlstate::insufficient_privilege, R"(permission denied to revoke what "{}" has granted)",
+         grant.grantor);
+  acl.revoke(grant, cascade, RoleInheritance{session});
 }
 
 void change_privileges(const ast::GrantStmt& statement, Execution& execution) {

@@ -1,5 +1,6 @@
 #include "sql/ddl/owners.h"
 
+#include <algorithm>
 #include <set>
 #include <vector>
 
@@ -57,14 +58,28 @@ std::shared_ptr<const Object> lock_if_owned(ObjectId id, const std::string& role
   return session.catalog.lock(find, LockMode::exclusive, Sequences::lock);
 }
 
-void revoke_everything(const AclKey& key, const std::string& role, SessionState& session) {
+// As far as the user may. `seen` is the list as it was before the lock.
+void revoke_everything(const Object& object, const AclKey& key, const Acl& seen, const std::string& role,
+                       SessionState& session) {
+  const auto concerns_role = [&](const Grant& grant) {
+    return grant.grantee == role || grant.grantor == role;
+  };
+  const auto can_go = [&](const Acl& acl, const Grant& grant) {
+    return concerns_role(grant) && may_revoke(acl, grant, session);
+  };
+  const auto can_go_now = [&](const Grant& grant) { return can_go(seen, grant); };
+  // One who can change nothing must not get the lock, with which it could hold up a REVOKE.
+  const bool may_change = key.future_owner == role || std::ranges::any_of(seen.grants, can_go_now);
+  if (!may_change) {
+    return session.notice(NoticeLevel::warning, sqlstate::privilege_not_revoked,
+                          fmt::format(R"(no privileges could be revoked for "{}")", object.name));
+  }
   std::optional<Acl> acl = session.rights.lock(key);
   if (!acl) return;
   if (key.future_owner == role) return session.rights.store(key, std::nullopt, Revokes::yes);
   if (acl->owner == role) return;
   for (const Grant& grant : std::vector(acl->grants)) {
-    if (grant.grantee == role || grant.grantor == role)
-      acl->revoke(grant, /*cascade=*/true, RoleInheritance{session});
+    if (can_go(*acl, grant)) revoke_as_user(*acl, grant, /*cascade=*/true, session);
   }
   session.rights.store(key, acl, Revokes::yes);
 }
@@ -116,7 +131,7 @@ void drop_owned(const ast::DropOwnedStmt& statement, Execution& execution) {
       if (key.future_kind && object->kind() == ObjectKind::database && object != session.rights.database())
         continue;
       if (key.future_kind || acl.owner != role) {
-        revoke_everything(key, role, session);
+        revoke_everything(*object, key, acl, role, session);
       } else if (object->kind() != ObjectKind::database && lock_if_owned(key.object, role, session)) {
         targets.push_back({key.object});
       }
