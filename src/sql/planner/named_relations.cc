@@ -1,6 +1,7 @@
 // The methods of FromClause that read the name of a table, a view or a sequence.
 #include <algorithm>
 
+#include "sql/planner/barrier_query.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/from_clause.h"
 #include "sql/planner/system_relations.h"
@@ -129,8 +130,9 @@ FromClause::Part FromClause::read_view(const StoredView& view) {
   const bool computes = !std::ranges::all_of(query.targets, is_plain_column);
   const bool fits = relations > 0 && merged_relations_ + relations <= max_relations / 2 &&
                     (!computes || (!is_on_nullable_side_ && computing_levels_ < most_computing_levels));
-  // A query that stays apart takes only conditions that cannot fail (BoundQuery.BQ3), which makes it a barrier.
-  if (!view.is_mergeable || view.is_security_barrier || notes_uses || !fits || keeps_columns_apart_)
+  if (view.is_security_barrier)
+    return add_query(behind_barrier(bind_query(query, planner_), planner_), {}, {});
+  if (!view.is_mergeable || notes_uses || !fits || keeps_columns_apart_)
     return add_query(bind_query(query, planner_), {}, {});
 
   merged_relations_ += relations - 1;
