@@ -48,6 +48,29 @@ def test_an_update_gives_all_values_of_a_row_that_postgresql_would_not_toast(pub
     assert first_transaction(published.dsn) == [{"N": ["1", "1", 1900 * "x"]}]
 
 
+@pytest.mark.parametrize(("update", "memo"), [
+    ("UPDATE t SET n = 1", ...), ("UPDATE t SET n = 1, memo = memo || ''", 3000 * "x"),
+    ("UPDATE t SET n = 1, memo = DEFAULT WHERE id = 1", 3000 * "x"),
+    ("INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 1, memo = excluded.memo", 3000 * "x"),
+    ("MERGE INTO t USING (SELECT 1 AS id) s ON s.id = t.id WHEN MATCHED THEN UPDATE SET n = 1, memo = repeat('x', 3000)", 3000 * "x")],
+    ids=["left alone", "touched", "default", "upsert", "merge"])
+def test_an_update_gives_a_long_value_that_it_assigns(published, update, memo):
+    published.sql("CREATE TABLE t (id int PRIMARY KEY, n int, memo text DEFAULT repeat('x', 3000)); INSERT INTO t VALUES (1, 0)")
+    published.sql(MAKE_SLOT.format("s"))
+    published.sql(update)
+    assert first_transaction(published.dsn) == [{"N": ["1", "1", memo]}]
+
+
+def test_a_consumer_that_may_only_read_gets_a_message_with_a_very_long_prefix(published):
+    published.sql("CREATE ROLE scribe LOGIN REPLICATION PASSWORD 'a long enough secret'")
+    published.sql(MAKE_SLOT.format("s"))
+    published.sql("SELECT pg_logical_emit_message(true, repeat('p', 30000000), repeat('c', 100000))")
+    with contextlib.closing(Consumer(f"{published.dsn} user=scribe password='a long enough secret'")) as consumer:
+        consumer.start("s", "p", options=", messages")
+        _, [message] = next(consumer.transactions(120))
+    assert message.endswith(30_000_000 * b"p" + b"\0" + (100_000).to_bytes(4, "big") + 100_000 * b"c")
+
+
 @pytest.mark.parametrize(("columns", "size"), [(1, 16_700_000), (600, 27_000)])
 def test_a_consumer_that_may_only_read_gets_several_of_the_longest_rows(published, columns, size):
     scan = random.Random(1).randbytes(size)

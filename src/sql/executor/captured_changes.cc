@@ -83,9 +83,10 @@ void CapturedChanges::append(DescriptionId id, AppendMessage append_message) {
   tail_.erase(0, pieces * feed_piece_bytes);
 }
 
-void CapturedChanges::add_row(const PublishedTable& table, const Value* old_row, const Value* new_row) {
+void CapturedChanges::add_row(const PublishedTable& table, const Value* old_row, const Value* new_row,
+                              std::span<const uint16_t> assigned_columns) {
   add(table, PublishedTable::action_of(old_row, new_row),
-      [&](Appender& out) { table.append_change(old_row, new_row, out); });
+      [&](Appender& out) { table.append_change(old_row, new_row, assigned_columns, out); });
 }
 
 // The sender makes one message of all that follow each other.

@@ -32,7 +32,8 @@ class CapturedChanges {
   void note_new(const Publication& publication);
 
   // As in PublishedTable::action_of().
-  void add_row(const PublishedTable& table, const Value* old_row, const Value* new_row);
+  void add_row(const PublishedTable& table, const Value* old_row, const Value* new_row,
+               std::span<const uint16_t> assigned_columns);
   void add_truncation(const PublishedTable& table, bool cascades, bool restarts_identity);
   // It belongs to no table and no publication.
   void add_message(std::string_view prefix, Bytes content);

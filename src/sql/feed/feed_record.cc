@@ -120,6 +120,25 @@ void FeedRecord::drop_segments_until(FeedPosition position, ReplicationSlot::Los
   }
 }
 
+// A commit stores its omissions last, so the first change tells.
+bool has_only_omissions(const View& view, TreeId segment, FeedPosition end) {
+  std::string piece;
+  for (uint8_t stripe = 0; stripe < feed_stripes; ++stripe) {
+    if (!or_fail(view.get(segment, piece_key(stripe, end), piece))) continue;
+    if (Decoder pointer(piece); pointer.get<FeedPointer>().mark == FeedPointer().mark) {
+      const std::string first = named_piece_key(pointer.rest(), 0);
+      if (!or_fail(view.get(segment, first, piece))) fail_damaged_feed();
+    }
+    Decoder in(piece);
+    in.get<uint32_t>();
+    in.get<FeedHeader>();
+    const bool is_one_letter = in.get<uint32_t>() == sizeof(DescriptionId) + 1;
+    const auto id = in.get<DescriptionId>();
+    return is_one_letter && id != DescriptionId::gap && id != DescriptionId::message;
+  }
+  return false;
+}
+
 // In a transaction of its own, since the locks of a long one would keep the feed's trees from being emptied.
 FeedPosition feed_position_of(Database& database, std::optional<Snapshot> snapshot) {
   Transaction transaction(database);

@@ -75,6 +75,9 @@ struct FeedRecord {
   std::vector<ReplicationSlot> slots;
 };
 
+// Whether that segment's tree has a transaction that ends there, and it has nothing but omissions.
+bool has_only_omissions(const View& view, TreeId segment, FeedPosition end);
+
 // The position of that snapshot or of a new one, on a primary or a standby. The snapshot shows every commit
 // that ends there or before, and none that ends later. While there is no record, it is the snapshot's place in the
 // write-ahead log, and the first record begins beyond that (RP10).

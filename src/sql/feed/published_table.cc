@@ -18,8 +18,9 @@
 namespace spillway::sql {
 namespace {
 
-// An update leaves out a value of this size if it has not changed, as PostgreSQL does with a TOASTed one.
-// That happens only in rows of more than this, so consumers of shorter rows count on all values.
+// An update leaves out a value of this size that it neither changes nor assigns, as PostgreSQL does with a
+// TOASTed one. That happens only in rows of more than this, so consumers of shorter rows count on all values.
+// Assigning a value anew is how an operator brings it to a consumer that lacks it.
 constexpr size_t least_omitted_bytes = 2032;
 constexpr Bytes mark_of_unlogged_table = "u";
 // The flags of a stored listing.
@@ -245,7 +246,8 @@ PublishedTable::PublishedTable(const TableDescription& description, Layout layou
   for (const TableDescription::Listing& listing : description.listings) actions_ += listing.actions;
 }
 
-void PublishedTable::append_change(const Value* old_row, const Value* new_row, Appender& out) const {
+void PublishedTable::append_change(const Value* old_row, const Value* new_row,
+                                   std::span<const uint16_t> assigned_columns, Appender& out) const {
   const char action = action_of(old_row, new_row);
   const std::span<const PublishedColumn> columns = layout_.columns;
   if (action != 'I' && std::ranges::count(layout_.refused_actions, action) > 0) [[unlikely]]
@@ -268,7 +270,8 @@ void PublishedTable::append_change(const Value* old_row, const Value* new_row, A
   for (const PublishedColumn& column : columns) {
     const Value& value = new_row[column.position];
     const bool is_long = value.has_bytes() && value.bytes().size() >= least_omitted_bytes;
-    if (is_long && !column.is_identity && is_kept(column)) {
+    if (is_long && !column.is_identity && is_kept(column) &&
+        std::ranges::count(assigned_columns, column.position) == 0) {
       out.put(PackedForm::unchanged);
     } else {
       append_packed_column(column.type, value, out);

@@ -95,7 +95,8 @@ class PublishedTable {
     return old_row == nullptr ? 'I' : new_row == nullptr ? 'D' : 'U';
   }
   // As in packed_change.h.
-  void append_change(const Value* old_row, const Value* new_row, Appender& out) const;
+  void append_change(const Value* old_row, const Value* new_row, std::span<const uint16_t> assigned_columns,
+                     Appender& out) const;
 
  private:
   const std::string description_;

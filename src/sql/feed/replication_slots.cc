@@ -275,10 +275,26 @@ void ReplicationSlots::require_complete_from(FeedPosition position, const Public
   throw error;
 }
 
+bool ReplicationSlots::may_follow_omissions(FeedPosition position) const {
+  Transaction transaction(*database_);
+  or_fail(transaction.begin({.isolation = Isolation::read_committed, .read_only = true}));
+  const std::deque<FeedLog::Segment> segments = log_.segments();
+  for (const FeedLog::Segment& segment : segments)
+    or_fail(transaction.lock_tree(segment.tree, LockMode::shared));
+  if (position <= log_.first_kept()) return true;
+  const View view = or_fail(transaction.view());
+  const auto first = std::ranges::lower_bound(segments, position, {}, &FeedLog::Segment::end);
+  return std::any_of(first, std::ranges::next(first, 2, segments.end()),
+                     [&](const FeedLog::Segment& segment) {  // FL3.
+                       return has_only_omissions(view, segment.tree, position);
+                     });
+}
+
 void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition position,
                                       std::span<const Publication* const> publications) {
   require_changes_after(slot.name, position);
-  if (position > log_.settled())
+  // A large commit holds settled() back, while the positions of snapshots pass it.
+  if (raw(position) > log_.end().last)
     fail(sqlstate::object_not_in_prerequisite_state, "requested starting point {} is ahead of this server",
          to_string(position));
   // A few bytes more hold no commit. They are the gaps of RP9.
@@ -292,7 +308,9 @@ void ReplicationSlots::admit_consumer(const ReplicationSlot& slot, FeedPosition 
         "If a copy of the storage nodes' directories was put back, drop the slot and copy the tables anew.";
     throw error;
   }
-  if (position > slot.confirmed) {
+  // A consumer may have confirmed a snapshot's position, which can lie between the two writes of FL5.
+  if (position > slot.confirmed ||
+      (position == slot.confirmed && position > slot.start && may_follow_omissions(position))) {
     for (const Publication* publication : publications) require_complete_from(position, *publication);
   }
   if (slot.furthest_sent == FeedPosition::endless) return;
@@ -390,14 +408,15 @@ void ReplicationSlots::tidy(uint64_t limit_bytes, absl::FunctionRef<bool(ObjectI
   limit_bytes_ = limit_bytes;
   measure_rate();
   if (log_.try_to_end_former_segment()) keep_pace();
-  measured_.until = log_.settled();  // Beyond what was skipped.
+  if (log_.is_storing()) log_.leave_gap();  // RP9: a stream that has caught up is then beyond such commits.
+  measured_.until = log_.settled();         // Beyond what was skipped.
   record([&](FeedRecord& next) {
     std::erase_if(next.slots, [&](const ReplicationSlot& slot) { return !database_exists(slot.database); });
     FeedPosition needed = next.end;
     for (const ReplicationSlot& slot : next.slots) {
       if (!slot.is_lost()) needed = std::min(needed, slot.confirmed);
     }
-    std::erase_if(next.unstored_before, [needed](const auto& entry) { return entry.second <= needed; });
+    std::erase_if(next.unstored_before, [needed](const auto& entry) { return entry.second < needed; });
     for (const FeedLog::Segment& segment : next.segments) {  // RP4.
       if (segment.end <= next.end && stored_bytes_after(segment.end) >= limit_bytes)
         needed = std::max(needed, segment.end);

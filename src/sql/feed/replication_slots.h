@@ -15,7 +15,7 @@
 //        primary would not come to the same verdict.
 //   RP9. A stream from a snapshot's position skips no commit that the snapshot lacks. Some commits store
 //        nothing (FL6), so each new slot and each new publication begins beyond their positions. A consumer
-//        that asks to skip ahead to one of those is refused.
+//        that asks to start at one of those is refused.
 //   RP10. Positions keep pace with the write-ahead log, since monitors and connectors expect any write to move them.
 //         Each tidy() skips what the log has grown by more than the feed. Skipped bytes count towards no limit.
 #pragma once
@@ -108,6 +108,8 @@ class ReplicationSlots {
   void record_verdict();
   void await_unstored_commits(const FeedLog::StrictOmissions& guard) const;
   void require_complete_from(FeedPosition position, const Publication& publication) const;
+  // Whether a transaction that has only omissions ends there, as far as that is still known.
+  bool may_follow_omissions(FeedPosition position) const;
   void adopt_slots(const std::vector<ReplicationSlot>& recorded);
   uint64_t end_of_write_ahead_log() const;
   void keep_pace();

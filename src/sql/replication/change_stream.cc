@@ -73,17 +73,32 @@ class ChangeStream {
            "only a member of pg_read_all_data may read the changes of a dropped table");
   }
 
+  // FR4 holds for a table that the consumer may not read too.
   void send(const FeedReader::Batch& batch) {
-    for (const auto& [id, whole] : batch.tables) require_right_to_read(id, whole);
-    if (batch.last_commit) {
+    std::optional<SqlError> refusal;
+    size_t permitted_bytes = batch.messages.size();
+    for (const auto& [table, offset] : batch.tables) {
+      try {
+        if (offset < permitted_bytes) require_right_to_read(table.first, table.second);
+      } catch (const SqlError& error) {
+        refusal = error;
+        permitted_bytes = offset;
+      }
+    }
+    if (batch.last_commit && !refusal) {
       for (LagTracker& lag : lags_) lag.note_sent(*batch.last_commit, io::now());
     }
+    send_messages(batch, permitted_bytes);
+    if (refusal) throw SqlError(*refusal);
+  }
+
+  void send_messages(const FeedReader::Batch& batch, size_t bytes) {
     auto long_value = batch.long_values.begin();
     std::vector<Bytes> parts;
-    for (Decoder in(batch.messages); !in.at_end();) {
+    for (Decoder in(Bytes(batch.messages).substr(0, bytes)); !in.at_end();) {
       check_for_interrupts();
       parts = {in.get_sized()};
-      const size_t end = batch.messages.size() - in.rest().size();
+      const size_t end = bytes - in.rest().size();
       for (; long_value != batch.long_values.end() && long_value->offset <= end; ++long_value) {
         const Bytes rest = Bytes(batch.messages).substr(long_value->offset, end - long_value->offset);
         parts.back().remove_suffix(rest.size());

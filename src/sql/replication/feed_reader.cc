@@ -28,7 +28,8 @@ constexpr size_t most_known_tables = 4096;
       fmt::format(
           R"(publication "{}" lacks changes, since it did not exist throughout the transaction that ends at {})",
           publication, to_string(end)));
-  error.hint = "Copy the tables anew with a new slot, or start at that position to do without those changes.";
+  error.hint =
+      "Copy the tables anew with a new slot, or start at that position to do without that transaction.";
   throw error;
 }
 
@@ -59,6 +60,7 @@ FeedReader::FeedReader(Database& database, ReplicationSlots& slots, const Replic
       reached_(start) {}
 
 const FeedReader::Batch* FeedReader::read(int64_t now) {
+  if (failure_) throw SqlError(*failure_);
   const FeedLog& log = slots_.log();
   const FeedPosition recorded = slots_.recorded_end();
   const FeedPosition settled = log.settled();
@@ -79,16 +81,29 @@ const FeedReader::Batch* FeedReader::read(int64_t now) {
   batch_.long_values.clear();
   batch_.long_changes.clear();
   batch_.tables.clear();
+  batch_.committed_bytes = 0;
   batch_.last_commit.reset();
   if (has_news) {
     sent_at_ = now;
     ++announcement_round_;
-    read_segments(with_next, std::min(settled, segment->end));
-    out_.flush();
+    try {
+      read_segments(with_next, std::min(settled, segment->end));
+      out_.flush();
+    } catch (const SqlError& failure) {
+      defer_failure(failure);
+    }
     or_fail(transaction_.confirm());  // FR1.
   }
-  if (recorded <= scanned_) reached_ = std::max(reached_, recorded);
+  if (recorded <= scanned_ && !failure_) reached_ = std::max(reached_, recorded);
   return has_news ? &batch_ : nullptr;
+}
+
+void FeedReader::defer_failure(const SqlError& failure) {
+  failure_ = failure;
+  const size_t kept_bytes = batch_.committed_bytes;
+  out_.flushed().resize(kept_bytes);
+  std::erase_if(batch_.long_values, [&](const LongValue& value) { return value.offset > kept_bytes; });
+  std::erase_if(batch_.tables, [&](const auto& table) { return table.second == kept_bytes; });
 }
 
 // A backlog has left the cache. A batch takes only a leaf or two from each stripe, which is too few for its
@@ -256,18 +271,22 @@ void FeedReader::take_emitted_message(Bytes stored) {
   write_message(position_, [&](Appender& out) {
     constexpr char transactional = 1;
     out.put('M').put(transactional).put(big_endian(raw(position_)));
-    out.put_raw(stored.substr(0, end_of_prefix + 1)).put(big_endian(static_cast<uint32_t>(content.size())));
-    if (content.size() < long_change_bytes) {
-      out.put_raw(content);
-    } else {
-      batch_.long_values.push_back({out.size(), content});
-    }
+    const auto put_part = [&](Bytes part) {
+      if (part.size() < long_change_bytes) {
+        out.put_raw(part);
+      } else {
+        batch_.long_values.push_back({out.size(), part});
+      }
+    };
+    put_part(stored.substr(0, end_of_prefix + 1));
+    out.put(big_endian(static_cast<uint32_t>(content.size())));
+    put_part(content);
   });
 }
 
 void FeedReader::announce(KnownTable& table) {
   const auto& [id, announcements] = table.relation;
-  batch_.tables.insert({id, table.whole});
+  batch_.tables.try_emplace({id, table.whole}, batch_.committed_bytes);
   if (std::string& announced = announced_[id]; announced != announcements.back()) {
     if (std::ranges::count(truncated_, id) > 0) add_truncation();  // It goes by the name of its time.
     for (const std::string& announcement : announcements) add_message({}, announcement);
@@ -351,6 +370,7 @@ void FeedReader::add_commit() {
     out.put('C').put('\0').put(big_endian(raw(end_) - 1)).put(big_endian(raw(end_)));
     out.put(big_endian<uint64_t>(header_.commit_time));
   });
+  batch_.committed_bytes = out_.size();
 }
 
 }  // namespace spillway::sql

@@ -4,11 +4,13 @@
 //        a change for one of the publications.
 //   FR2. It holds no lock and no snapshot between its calls, so a slow consumer holds up nothing.
 //   FR3. It fails at a change that it does not give only because a publication did not exist yet.
+//   FR4. It fails only once it has given all transactions before the one that it fails at. A consumer that
+//        then starts beyond that one would otherwise lose them.
 #pragma once
 
 #include <forward_list>
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,8 +33,10 @@ class FeedReader {
     std::string messages;  // For each, its size and then its XLogData. Both leave out the long values.
     std::vector<LongValue> long_values;
     std::forward_list<std::string> long_changes;  // Into which those point.
-    // The relations that they are about, each with its partitioned table or zero.
-    std::set<std::pair<ObjectId, ObjectId>> tables;
+    // The relations that they are about, each with its partitioned table or zero. For each, the offset in
+    // `messages` of the first transaction that concerns it.
+    std::map<std::pair<ObjectId, ObjectId>, size_t> tables;
+    size_t committed_bytes = 0;               // Of `messages`, up to the last commit.
     std::optional<FeedPosition> last_commit;  // The end of that transaction.
   };
 
@@ -62,6 +66,7 @@ class FeedReader {
 
   void read_ahead(TreeId tree);
   void read_segments(std::span<const FeedLog::Segment> segments, FeedPosition until);
+  void defer_failure(const SqlError& failure);  // FR4.
   // It stops early if the batch is full.
   void follow_pointer(FeedPosition end, Bytes value);
   void take_piece(FeedPosition end, Bytes value);
@@ -94,6 +99,7 @@ class FeedReader {
   Batch batch_;
   Appender out_{batch_.messages};
   uint64_t sent_at_ = 0;
+  std::optional<SqlError> failure_;  // For the next read().
 
   // Of the transaction in hand.
   FeedHeader header_{};

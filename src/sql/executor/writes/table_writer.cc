@@ -242,7 +242,7 @@ void TableWriter::require_unchanged(Execution& execution, Bytes key, const Value
 
 void TableWriter::capture(Execution& execution, const Value* old_row, const Value* new_row) const {
   SessionState& session = execution.session();
-  session.block.captured_changes(session).add_row(*published_, old_row, new_row);
+  session.block.captured_changes(session).add_row(*published_, old_row, new_row, assigned_columns_);
 }
 
 void TableWriter::finish_row(EntryQueue& entries, TriggerEvent event, const Value* old_row,
