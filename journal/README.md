@@ -239,3 +239,7 @@ For these, both sides were built, committed and measured on the main job. The lo
 | [3](pipeline-prefetch.md) | Prefetch for a whole pipeline | Fetch as each statement needs it | `d0f6f25` |
 | [4](flusher-on-storage-nodes.md#trade-off-4-both-sides-measured) | Build durable pages from redo | Take them from the memory nodes | `476bfe9` and `--images-from-memory` |
 | [5](links-and-batching.md) | One shared link to each memory node | A link for each worker; workers set aside for the links | `1a070ec` and `SPILLWAY_LINK_PER_WORKER=1` or `SPILLWAY_DEDICATED_WORKERS=2` |
+
+## Mending 0.5.0
+
+- [The work that was set aside after 0.5.0](work-set-aside.md)

@@ -719,3 +719,16 @@ among the [known issues](../../docs/known-issues.md).
 |  | [With a zone lost, one frozen store stopped all commits within a second](store-charged-for-the-whole-log.md) |
 |  | [A standby that was a few seconds behind started cold](standby-cold-for-a-few-seconds.md) |
 |  | [`release-page` kept a damaged short column, and said that no row was lost](repair-kept-a-damaged-short-column.md) |
+
+## Bugs of 0.5.0
+
+| Bug | What went wrong |
+|---|---|
+|  | [A reader of a `security_barrier` view found hidden values through errors](barrier-view-leaked-through-errors.md) |
+|  | [Any member of a group could take all of the group's privileges away](drop-owned-stripped-the-group.md) |
+|  | [`pg_dump` beside a migration had the new schema with the old rows](dump-beside-a-migration.md) |
+|  | [Four kinds of dump did not restore](dumps-that-did-not-restore.md) |
+|  | [A stream skipped a write if its slot had confirmed a snapshot's position](feed-confirmed-position-of-a-snapshot.md) |
+|  | [A stream that failed withheld the sound commits before the failure](feed-failure-withheld-sound-commits.md) |
+|  | [A subscriber never got a long value that an update wrote again](feed-long-value-never-sent.md) |
+|  | [A stream was refused beside large commits, or stopped at a long prefix](feed-stopped-for-no-reason.md) |

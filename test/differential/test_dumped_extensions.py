@@ -3,8 +3,6 @@ import subprocess
 
 import pytest
 
-from harness.marks import known_bug
-
 from .test_stored_rows_and_dumps import restore_own_dump
 from .twins import Statement, outcome_of
 
@@ -37,7 +35,6 @@ def test_hmac_gives_what_pgcrypto_does(twins):
             twins.check("COMMIT")
 
 
-@known_bug("an extension in another schema", case="function that names another schema")
 @pytest.mark.parametrize("use", USES)
 def test_a_dump_restores(twins, spillway_dsn, postgres_dsn, use):
     made = outcome_of(twins.spillway, Statement(f"CREATE TABLE entry (body text); INSERT INTO entry VALUES ('one'), ('two'); {USES[use]}"))

@@ -3,8 +3,6 @@ import subprocess
 
 import pytest
 
-from harness.marks import known_bug
-
 T = "CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 2)"
 RENUMBER = """CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY, a int REFERENCES a ON DELETE CASCADE);
     INSERT INTO a VALUES (1), (2); INSERT INTO b SELECT generate_series(1, {}), 2;
@@ -71,7 +69,6 @@ def test_control_dump(twins, spillway_dsn, name):
     restore_own_dump(spillway_dsn)
 
 
-@known_bug("a dump of rows without columns")
 def test_rows_without_columns_are_restored(twins, spillway_dsn):
     twins.check("CREATE TABLE t (); INSERT INTO t DEFAULT VALUES")
     restore_own_dump(spillway_dsn)

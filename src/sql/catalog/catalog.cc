@@ -54,6 +54,11 @@ CommittedSchema Catalog::as_of(LogPosition position) {
   return history_.as_of(position);
 }
 
+std::shared_ptr<const Schema> Catalog::exactly_as_of(LogPosition position) const {
+  const std::lock_guard held(mutex_);
+  return history_.exactly_as_of(position);
+}
+
 std::shared_ptr<const Schema> Catalog::overlay(std::shared_ptr<const Schema> committed,
                                                const ObjectChanges& changes,
                                                std::vector<ObjectId> hidden_indexes) {

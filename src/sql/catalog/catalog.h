@@ -44,6 +44,7 @@ class Catalog {
   std::shared_ptr<const Schema> current() const { return latest().schema; }
   CommittedSchema latest() const;
   CommittedSchema as_of(LogPosition position);
+  std::shared_ptr<const Schema> exactly_as_of(LogPosition position) const;  // Null if nobody has kept it.
   // For a committed schema that is not the latest: whether any right may have changed since it was. A commit
   // publishes its definitions before its rights, so ask after reading those.
   bool have_rights_changed_since(SchemaVersion outdated) const;

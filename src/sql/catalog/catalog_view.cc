@@ -2,15 +2,18 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/memory_account.h"
 #include "sql/catalog/catalog_follower.h"
 #include "sql/catalog/counter.h"
 #include "sql/catalog/engine_errors.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/records.h"
+#include "sql/catalog/same_meaning.h"
 #include "sql/catalog/temporaries.h"
 #include "sql/catalog/user_type.h"
 #include "txn/api/read_replica.h"
+#include "txn/history/snapshots.h"
 
 namespace spillway::sql {
 namespace {
@@ -60,6 +63,20 @@ struct LockSet {
 
 }  // namespace
 
+CatalogView::Description::Description(CatalogView* view) {
+  if (view == nullptr || view->described_ || !txn::ReadReplica::has_snapshot(view->transaction_)) return;
+  view->knows_old_names_ = true;
+  if (!view->is_past_snapshot()) return;
+  const std::shared_ptr<const Schema>& committed = view->schema_of_snapshot();
+  view->described_ =
+      view->temporaries_.empty() ? committed : view->catalog_.overlay(committed, view->temporaries_);
+  view_ = view;
+}
+
+CatalogView::Description::~Description() {
+  if (view_ != nullptr) view_->described_.reset();
+}
+
 CatalogView::CatalogView(Catalog& catalog, Transaction& transaction, int32_t backend_id)
     : catalog_(catalog), transaction_(transaction), backend_id_(backend_id), room_(catalog.room(), 1) {
   if (catalog.follower() != nullptr) on_standby_ = catalog.latest();
@@ -68,9 +85,11 @@ CatalogView::CatalogView(Catalog& catalog, Transaction& transaction, int32_t bac
 
 CatalogView::~CatalogView() { catalog_.temporaries().forget(this); }
 
-EnumCatalog::Definition CatalogView::enum_of(Type type) const { return enum_in(*schema_, type); }
+EnumCatalog::Definition CatalogView::enum_of(Type type) const { return enum_in(*schema(), type); }
 
-std::vector<CompositeField> CatalogView::row_fields(Type type) const { return row_fields_in(*schema_, type); }
+std::vector<CompositeField> CatalogView::row_fields(Type type) const {
+  return row_fields_in(*schema(), type);
+}
 
 void CatalogView::begin_ddl() {
   if (!first_ddl_) first_ddl_ = {draw_stamp().session, catalog_.begin_ddl()};
@@ -246,8 +265,26 @@ void CatalogView::note_rewrite(TreeId from, TreeId to) {
   rewritten_from_.emplace(to, earlier == rewritten_from_.end() ? from : earlier->second);
 }
 
+const std::shared_ptr<const Schema>& CatalogView::schema_of_snapshot() const {
+  if (!*of_snapshot_) fail(Status(Code::conflict, "the schema has changed since the snapshot was taken"));
+  return *of_snapshot_;
+}
+
+void CatalogView::require_same_meaning(std::span<const TreeId> tables) const {
+  for (const TreeId tree : tables) {
+    const Table* table = committed_->owner_of(tree);
+    if (table == nullptr || has_kept_meaning(*table, *schema_of_snapshot(), *committed_)) continue;
+    fail(error(Code::conflict, R"(the definition of "{}" has changed since the snapshot was taken)",
+               table->name));
+  }
+}
+
 // Not at the rewrite: one that is simply committed should succeed beside any traffic.
 void CatalogView::require_snapshot_of(std::span<const TreeId> tables) {
+  CHECK(!described_);  // A statement would run by an outdated schema.
+  if (knows_old_names_ && is_past_snapshot()) [[unlikely]] {
+    require_same_meaning(tables);
+  }
   for (const TreeId table : tables) {
     if (transaction_.was_truncated_since_snapshot(table)) {
       fail(Status(Code::conflict,
@@ -302,6 +339,19 @@ void CatalogView::adopt_on_standby(std::shared_ptr<const Schema> schema) {
   rebuild();
 }
 
+CatalogView::SnapshotSchemas CatalogView::schemas_of(const Snapshot& snapshot,
+                                                     std::shared_ptr<const Schema> exporters) const {
+  return {std::move(exporters), catalog_.exactly_as_of(LogPosition{raw(snapshot->position)})};
+}
+
+void CatalogView::import(const SnapshotSchemas& schemas) {
+  // A standby goes by it altogether. A later one could lack a partition whose rows the snapshot has.
+  if (on_standby_) return adopt_on_standby(schemas.exporters);
+  of_snapshot_ = schemas.committed;
+  knows_old_names_ = true;
+  if (schemas.exporters) rebuild(schemas.exporters);
+}
+
 void CatalogView::follow_transaction() {
   if (committed_schema().schema->version() != committed_version_) rebuild();
 }
@@ -312,6 +362,10 @@ void CatalogView::rebuild(std::shared_ptr<const Schema> of_snapshot) {
   const auto refusal = MemoryRefusal::forbidden();
   const auto [committed, position] = committed_schema();
   transaction_.depend_on(position);
+  // V11. Now, while committed_ still keeps the old one.
+  if (const std::optional<Lsn> snapshot = txn::ReadReplica::snapshot_of(transaction_);
+      snapshot && !of_snapshot_ && raw(position) > raw(*snapshot))
+    of_snapshot_ = catalog_.exactly_as_of(LogPosition{raw(*snapshot)});
   position_ = position;
   committed_version_ = committed->version();
   committed_bytes_ = committed->bytes();

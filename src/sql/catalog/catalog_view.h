@@ -18,6 +18,10 @@
 //       first DDL began. PostgreSQL would have made them wait, so a migration may not reckon with them.
 //   V10. A transaction that has its snapshot keeps the partitions that begin to leave. So does a function
 //        that reads through an older view.
+//   V11. The catalog describes the schema of the transaction's snapshot, until the transaction has DDL of its
+//        own. Whoever has read such a description, or has imported a snapshot, gets 40001 for a table whose
+//        names have changed since. Otherwise a dump beside a migration could have the new columns with the
+//        old rows, or one column's values under the name of another.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -46,6 +50,19 @@ class ObjectObserver {
 
 class CatalogView final : public EnumCatalog {
  public:
+  // While it lives, schema() is the one that V11 describes. No statement may run meanwhile. It fails with
+  // 40001 in the rare case that nobody has kept that schema.
+  class Description {
+   public:
+    explicit Description(CatalogView* view);  // Null does nothing.
+    Description(const Description&) = delete;
+    Description& operator=(const Description&) = delete;
+    ~Description();
+
+   private:
+    CatalogView* view_ = nullptr;  // Null unless it has changed schema().
+  };
+
   CatalogView(Catalog& catalog, Transaction& transaction, int32_t backend_id);
   CatalogView(const CatalogView&) = delete;
   CatalogView& operator=(const CatalogView&) = delete;
@@ -60,7 +77,8 @@ class CatalogView final : public EnumCatalog {
   void set_on_follow(OnFollow on_follow) { on_follow_ = std::move(on_follow); }
   Catalog& catalog() const { return catalog_; }
   int32_t backend_id() const { return backend_id_; }
-  const std::shared_ptr<const Schema>& schema() const { return schema_; }
+  const std::shared_ptr<const Schema>& schema() const { return described_ ? described_ : schema_; }
+  bool describes_the_past() const { return described_ != nullptr; }
   SchemaVersion version() const { return version_; }
   // Whether it differs from the committed schema, by V2, V3 or a temporary object.
   bool is_private() const { return version_ != committed_version_; }
@@ -81,9 +99,14 @@ class CatalogView final : public EnumCatalog {
   // On a standby, where refresh() takes in nothing: moves the transaction to the end of the applied log
   // (CF1). One that has its snapshot keeps the schema of that.
   void advance_on_standby();
-  // That of an imported snapshot. A later one could lack a partition whose rows the snapshot has.
   void adopt_on_standby(std::shared_ptr<const Schema> schema);
-  void keep_partitions_of(std::shared_ptr<const Schema> exporters) { rebuild(std::move(exporters)); }  // V10.
+  // For a snapshot that the transaction exports, and for whoever imports that (V10, V11).
+  struct SnapshotSchemas {
+    std::shared_ptr<const Schema> exporters;
+    std::shared_ptr<const Schema> committed;  // Null if nobody has kept it.
+  };
+  SnapshotSchemas schemas_of(const Snapshot& snapshot, std::shared_ptr<const Schema> exporters) const;
+  void import(const SnapshotSchemas& schemas);
   // Before any DDL statement.
   void begin_ddl();
 
@@ -139,7 +162,7 @@ class CatalogView final : public EnumCatalog {
   }
 
   void note_rewrite(TreeId from, TreeId to);  // V4.
-  // V4 and V7: it fails with 40001. The caller has locked the tables.
+  // V4, V7 and V11: it fails with 40001. The caller has locked the tables.
   void require_snapshot_of(std::span<const TreeId> tables);
 
   const ObjectChanges& changes() const { return changes_; }
@@ -149,6 +172,8 @@ class CatalogView final : public EnumCatalog {
   // Once the transaction has ended, either way.
   void forget_snapshot() {
     first_ddl_.reset();
+    knows_old_names_ = false;
+    of_snapshot_.reset();
     if (!rewritten_from_.empty()) [[unlikely]] {
       rewritten_from_.clear();
     }
@@ -159,6 +184,9 @@ class CatalogView final : public EnumCatalog {
 
  private:
   CommittedSchema committed_schema() const;
+  const std::shared_ptr<const Schema>& schema_of_snapshot() const;
+  bool is_past_snapshot() const { return of_snapshot_ && *of_snapshot_ != committed_ && changes_.empty(); }
+  void require_same_meaning(std::span<const TreeId> tables) const;
   void rebuild() { rebuild(schema_); }
   void rebuild(std::shared_ptr<const Schema> of_snapshot);
   Status write_record(ObjectId id, const Object* old, const Object* now);
@@ -185,6 +213,10 @@ class CatalogView final : public EnumCatalog {
   std::shared_ptr<const Object> newer_version_;  // What latest_version_of() gave, if schema_ lacks it.
   std::map<TreeId, TreeId> rewritten_from_;  // For each tree that is still to be checked, the committed one.
   std::shared_ptr<const Schema> schema_;
+  // V11. The committed one of the snapshot, once that may differ from committed_. Null if nobody had kept it.
+  std::optional<std::shared_ptr<const Schema>> of_snapshot_;
+  std::shared_ptr<const Schema> described_;
+  bool knows_old_names_ = false;
   std::optional<CommittedSchema> on_standby_;
   std::shared_ptr<const Schema> committed_;
   OnFollow on_follow_;

@@ -1,10 +1,36 @@
 #include "sql/catalog/extensions.h"
 
 #include <algorithm>
+#include <set>
 
 #include "sql/catalog/stored_function.h"
+#include "sql/parser/lexer.h"
+#include "sql/types/interrupts.h"
 
 namespace spillway::sql {
+namespace {
+
+// The text of a body is dumped as it was written.
+std::set<std::string> namespaces_named_in_bodies(const Schema& schema, ObjectId database,
+                                                 std::string_view extension) {
+  std::set<std::string> names;
+  for (const Object* object : schema.objects_in(database)) {
+    const auto* function = object->as<StoredFunction>();
+    if (function == nullptr) continue;
+    check_for_interrupts();
+    Lexer lexer(function->body);
+    Token qualifier{};
+    Token last{};
+    for (Token token = lexer.next(); token.kind != TokenKind::end; token = lexer.next()) {
+      if (last.is('.') && extension_of_function(name_in(token)) == extension)
+        names.insert(name_in(qualifier));
+      qualifier = std::exchange(last, token);
+    }
+  }
+  return names;
+}
+
+}  // namespace
 
 std::optional<std::string_view> extension_of_function(std::string_view function) {
   if (function == "digest" || function == "hmac" || function == "gen_random_bytes") return "pgcrypto";
@@ -18,7 +44,10 @@ ObjectId namespace_of_extension(const Schema& schema, const SearchPath& path, st
   const auto is_in_the_way = [&](const Object* member) {
     return member->kind() == ObjectKind::function && extension_of_function(member->name) == extension;
   };
-  const auto rank = [](const Object* space) { return std::pair(space->name != "public", space->id); };
+  const std::set<std::string> named = namespaces_named_in_bodies(schema, *path.database(), extension);
+  const auto rank = [&](const Object* space) {
+    return std::tuple(!named.contains(space->name), space->name != "public", space->id);
+  };
   const Object* best = nullptr;
   for (const Object* space : schema.members_of(*path.database())) {
     if (space->kind() != ObjectKind::name_space || space->id == temporary_namespace_id) continue;

@@ -29,13 +29,32 @@ class SchemaHistory {
     auto version = versions_.insert(before + 1, {apply(*before->schema), std::max(commit, before->position)});
     while (++version != versions_.end()) version->schema = apply(*version->schema);
   }
-  void forget_before(LogPosition durable) { versions_.erase(versions_.begin(), find(durable)); }
+  void forget_before(LogPosition durable) {
+    const auto first_kept = find(durable);
+    if (first_kept == versions_.begin()) return;
+    std::erase_if(forgotten_, [](const Forgotten& version) { return version.schema.expired(); });
+    for (auto version = versions_.cbegin(); version != first_kept; ++version)
+      forgotten_.push_back({version->schema, version->position, (version + 1)->position});
+    versions_.erase(versions_.begin(), first_kept);
+  }
 
   const CommittedSchema& latest() const { return versions_.back(); }
   // If that one has been forgotten, it gives a later one that is durable.
   const CommittedSchema& as_of(LogPosition position) const { return *find(position); }
+  // Null if that one has been forgotten, and no session has it any more either.
+  std::shared_ptr<const Schema> exactly_as_of(LogPosition position) const {
+    if (versions_.front().position <= position) return as_of(position).schema;
+    const auto found = std::ranges::upper_bound(forgotten_, position, {}, &Forgotten::until);
+    return found != forgotten_.end() && found->from <= position ? found->schema.lock() : nullptr;
+  }
 
  private:
+  struct Forgotten {
+    std::weak_ptr<const Schema> schema;
+    LogPosition from;
+    LogPosition until;
+  };
+
   std::vector<CommittedSchema>::const_iterator find(LogPosition position) const {
     return std::ranges::upper_bound(versions_.begin() + 1, versions_.end(), position, {},
                                     &CommittedSchema::position) -
@@ -43,6 +62,7 @@ class SchemaHistory {
   }
 
   std::vector<CommittedSchema> versions_{{std::make_shared<Schema>(), LogPosition{}}};
+  std::vector<Forgotten> forgotten_;  // Ascending.
 };
 
 }  // namespace spillway::sql

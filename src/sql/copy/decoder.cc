@@ -38,6 +38,10 @@ bool CopyDecoder::next() {
       return false;
     }
     consumed_ += *used;
+    // An empty line is one empty field, except for a table that has no columns.
+    if (format_.columns.empty() && format_.kind != CopyFormat::Kind::binary && fields_.size() == 1 &&
+        fields_.front() == (format_.null.empty() ? CopyField() : CopyField("")))
+      fields_.clear();
     if (++rows_ > 1 || format_.header == CopyFormat::Header::absent) {
       check_field_count();
       return true;

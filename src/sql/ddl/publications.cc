@@ -45,10 +45,10 @@ void set_publication_options(Publication& publication, ast::List<ast::Option> op
 
 // GA2 in sql/executor/publication_gaps.h. Waiting for one table while holding another could catch a payment
 // in a deadlock. So it lets go, and begins again with the table that was busy. Only if that keeps failing
-// does it wait for all in turn.
-void exclude_writers(const Publication& old, const Publication& changed, SessionState& session) {
-  const std::shared_ptr<const Schema> schema = session.catalog.schema();
-  const std::vector<const Table*> tables = tables_published_differently(*schema, &old, &changed);
+// does it wait for all in turn. It lets go of the locks that `change` takes too, since a schema change that
+// it waits for will need its table to itself.
+Publication change_without_writers(const Publication& old, absl::FunctionRef<void(Publication&)> change,
+                                   SessionState& session) {
   const auto is_busy = [&](const Table* table) {
     const Status locked =
         session.transaction.lock_tree(table->lock_tree(), LockMode::sole_writer, LockWait::no_wait);
@@ -57,14 +57,21 @@ void exclude_writers(const Publication& old, const Publication& changed, Session
   };
   constexpr int most_attempts = 16;
   const Savepoint before = or_fail(session.transaction.savepoint());
-  for (int attempt = 0; attempt < most_attempts; ++attempt) {
-    const auto busy = std::ranges::find_if(tables, is_busy);
-    if (busy == tables.end()) break;
-    or_fail(session.transaction.rollback_to(before));
-    session.catalog.lock((*busy)->id, LockMode::sole_writer);
+  for (int attempt = 0;; ++attempt) {
+    Publication changed = old;
+    change(changed);
+    const std::shared_ptr<const Schema> schema = session.catalog.schema();
+    const std::vector<const Table*> tables = tables_published_differently(*schema, &old, &changed);
+    if (const auto busy = std::ranges::find_if(tables, is_busy);
+        busy != tables.end() && attempt < most_attempts) {
+      or_fail(session.transaction.rollback_to(before));
+      session.catalog.lock((*busy)->id, LockMode::sole_writer);
+      continue;
+    }
+    or_fail(session.transaction.release(before));
+    for (const Table* table : tables) session.catalog.lock(table->id, LockMode::sole_writer);
+    return changed;
   }
-  or_fail(session.transaction.release(before));
-  for (const Table* table : tables) session.catalog.lock(table->id, LockMode::sole_writer);
 }
 
 ColumnList column_list_of(const Table& table, ast::Identifiers names) {
@@ -193,10 +200,8 @@ void unpublish_with_column(SessionState& session, ObjectAddress column, bool cas
         std::static_pointer_cast<const Publication>(session.catalog.lock(seen->id, LockMode::exclusive));
     if (!old || !lists_column(*old, column)) continue;
     session.notice(NoticeLevel::notice, sqlstate::successful_completion, "drop cascades to " + dependent);
-    Publication publication = *old;
-    publication.remove(column.id);
-    exclude_writers(*old, publication, session);
-    session.catalog.store(std::move(publication));
+    session.catalog.store(change_without_writers(
+        *old, [&](Publication& publication) { publication.remove(column.id); }, session));
   }
 }
 
@@ -222,12 +227,17 @@ void change_publication(const ast::PublicationStmt& statement, Execution& execut
     } else if (statement.action == PublicationAction::set_owner) {
       change_owner(*old, role_named(session, statement.owner).name, session);
     } else {
-      Publication publication = is_new ? new_publication(statement, database, session) : *old;
-      set_publication_options(publication, statement.options, execution);
-      change_published_tables(publication, statement, session);
-      require_no_idle_list(publication, old.get(), *session.catalog.schema());
-      if (old) exclude_writers(*old, publication, session);
-      if (is_new) session.block.captured_changes(session).note_new(publication);
+      const auto change = [&](Publication& publication) {
+        set_publication_options(publication, statement.options, execution);
+        change_published_tables(publication, statement, session);
+        require_no_idle_list(publication, old.get(), *session.catalog.schema());
+      };
+      Publication publication = is_new ? new_publication(statement, database, session)
+                                       : change_without_writers(*old, change, session);
+      if (is_new) {
+        change(publication);
+        session.block.captured_changes(session).note_new(publication);
+      }
       session.catalog.store(std::move(publication));
     }
   }

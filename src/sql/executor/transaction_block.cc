@@ -246,11 +246,7 @@ void TransactionBlock::import_snapshot(ExportedSnapshots& all, std::string_view 
   const Status imported = transaction_.import_snapshot(exported.snapshot);
   if (imported.is(Code::invalid_argument)) sql::fail(sqlstate::active_sql_transaction, "{}", too_late);
   or_fail(imported);
-  if (catalog_.catalog().follower() != nullptr) {
-    catalog_.adopt_on_standby(exported.schema);
-  } else if (exported.schema) {
-    catalog_.keep_partitions_of(exported.schema);
-  }
+  catalog_.import(exported.schemas);
   has_queried_ = true;
 }
 

@@ -1,5 +1,8 @@
 #include "sql/parser/lexer.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
 #include "sql/types/interrupts.h"
 #include "sql/types/text_search.h"
 
@@ -126,6 +129,12 @@ TokenKind Lexer::scan_after_dollar() {
   ahead.take(quote.size());
   scanner_ = ahead;
   return other_string;
+}
+
+std::string name_in(const Token& token) {
+  if (token.kind == TokenKind::quoted_name)
+    return absl::StrReplaceAll(std::string(token.text.substr(1, token.text.size() - 2)), {{"\"\"", "\""}});
+  return absl::AsciiStrToLower(std::string(token.text));
 }
 
 }  // namespace spillway::sql

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "sql/types/text_scanner.h"
@@ -30,6 +31,9 @@ struct Token {
   TokenKind kind = TokenKind::end;
   std::string_view text;
 };
+
+// What a word or a quoted name stands for. Any other token gives its text in lower case.
+std::string name_in(const Token& token);
 
 class Lexer {
  public:

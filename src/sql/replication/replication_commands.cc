@@ -185,11 +185,12 @@ void ReplicationCommands::create(Words& words) {
   block.note_query();
   Value exported = Value::null();
   if (snapshot == "export") {
+    const Snapshot rows = or_fail(start.view->export_snapshot());
     exported = Value::of_bytes(
         block.exported_snapshots()
             .emplace_front(session_.workspace.exported_snapshots(),
-                           ExportedSnapshots::Entry{or_fail(start.view->export_snapshot()),
-                                                    session_.search_path().database(), nullptr},
+                           ExportedSnapshots::Entry{rows, session_.search_path().database(),
+                                                    session_.catalog.schemas_of(rows, nullptr)},
                            session_.random_bits())
             .name());
     exports_snapshot_ = true;

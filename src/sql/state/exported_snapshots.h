@@ -13,7 +13,7 @@
 #include <string_view>
 
 #include "spillway/cursor.h"
-#include "sql/catalog/schema.h"
+#include "sql/catalog/catalog_view.h"
 
 namespace spillway::sql {
 
@@ -22,7 +22,7 @@ class ExportedSnapshots {
   struct Entry {
     Snapshot snapshot;
     std::optional<ObjectId> database;
-    std::shared_ptr<const Schema> schema;  // Of that position. Null for that of a slot.
+    CatalogView::SnapshotSchemas schemas;
   };
 
   // The snapshot is listed for as long as this lives.

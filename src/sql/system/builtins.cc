@@ -9,6 +9,7 @@
 #include "sql/executor/execution.h"
 #include "sql/expression/strict.h"
 #include "sql/parser/identifiers.h"
+#include "sql/system/describing.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
 #include "sql/system/stored_functions.h"
@@ -268,9 +269,9 @@ Routines builtin_description_routines() {
       {"pg_collation_is_visible", {oid}, boolean, strict<is_in_catalog>, stable},
       {"pg_encoding_to_char", {int4}, name, strict<encoding_name>, stable},
       {"pg_function_is_visible", {oid}, boolean, strict<function_is_visible>, stable},
-      {"pg_get_function_arguments", {oid}, text, strict<function_arguments<true>>, stable},
-      {"pg_get_function_identity_arguments", {oid}, text, strict<function_arguments<false>>, stable},
-      {"pg_get_function_result", {oid}, text, strict<function_result>, stable},
+      {"pg_get_function_arguments", {oid}, text, describing<function_arguments<true>>, stable},
+      {"pg_get_function_identity_arguments", {oid}, text, describing<function_arguments<false>>, stable},
+      {"pg_get_function_result", {oid}, text, describing<function_result>, stable},
       {"pg_opclass_is_visible", {oid}, boolean, strict<is_in_catalog>, stable},
   };
 }

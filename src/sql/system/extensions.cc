@@ -1,7 +1,5 @@
 #include "sql/system/extensions.h"
 
-#include <absl/strings/ascii.h>
-
 #include <set>
 
 #include "sql/catalog/extensions.h"
@@ -55,11 +53,7 @@ void note_extensions_in(std::string_view text, std::set<std::string_view>& used)
   check_for_interrupts();
   Lexer lexer(text);
   for (Token token = lexer.next(); token.kind != TokenKind::end; token = lexer.next()) {
-    const std::string_view name =
-        token.kind == TokenKind::quoted_name ? token.text.substr(1, token.text.size() - 2) : token.text;
-    if (const auto extension = extension_of_function(
-            token.kind == TokenKind::word ? absl::AsciiStrToLower(std::string(name)) : std::string(name)))
-      used.insert(*extension);
+    if (const auto extension = extension_of_function(name_in(token))) used.insert(*extension);
   }
 }
 

@@ -7,6 +7,7 @@
 #include "sql/parser/identifiers.h"
 #include "sql/planner/definitions.h"
 #include "sql/system/contents.h"
+#include "sql/system/describing.h"
 #include "sql/system/object_names.h"
 #include "sql/system/partitions.h"
 #include "sql/system/relations.h"
@@ -109,6 +110,7 @@ Value format_type(const Expression& node, EvaluationContext& context) {
   const Value oid = node.argument(0).evaluate(context);
   const Value modifier = node.argument(1).evaluate(context);
   if (oid.is_null()) return oid;
+  const auto description = begin_description(execution_of(call));
   std::optional<Type> type = described_type(oid.integer());
   for (const auto& [pseudo_oid, pseudo_name] : oids::pseudo_types) {
     if (oid.integer() == pseudo_oid) return copy_of(call, pseudo_name);
@@ -165,12 +167,12 @@ Routines description_routines() {
   return {
       {"current_schemas", {boolean}, Type(name).array(), strict<current_schemas>, stable},
       {"format_type", {oid, int4}, text, format_type, stable, /*accepts_nulls=*/true},
-      {"pg_get_constraintdef", {oid}, text, strict<plain_constraint_definition>, stable},
-      {"pg_get_constraintdef", {oid, boolean}, text, strict<constraint_definition>, stable},
-      {"pg_get_expr", {text, oid}, text, strict<plain_expression_text>, stable},
-      {"pg_get_expr", {text, oid, boolean}, text, strict<expression_text>, stable},
-      {"pg_get_indexdef", {oid}, text, strict<plain_index_definition>, stable},
-      {"pg_get_indexdef", {oid, int4, boolean}, text, strict<index_definition>, stable},
+      {"pg_get_constraintdef", {oid}, text, describing<plain_constraint_definition>, stable},
+      {"pg_get_constraintdef", {oid, boolean}, text, describing<constraint_definition>, stable},
+      {"pg_get_expr", {text, oid}, text, describing<plain_expression_text>, stable},
+      {"pg_get_expr", {text, oid, boolean}, text, describing<expression_text>, stable},
+      {"pg_get_indexdef", {oid}, text, describing<plain_index_definition>, stable},
+      {"pg_get_indexdef", {oid, int4, boolean}, text, describing<index_definition>, stable},
       {"pg_get_userbyid", {oid}, name, strict<user_name>, stable},
       {"pg_my_temp_schema", {}, oid, strict<own_temporary_schema>, stable},
       {"pg_table_is_visible", {oid}, boolean, strict<table_is_visible>, stable},

@@ -9,6 +9,7 @@
 #include "sql/expression/strict.h"
 #include "sql/parser/identifiers.h"
 #include "sql/system/dependencies.h"
+#include "sql/system/describing.h"
 #include "sql/system/functions.h"
 #include "sql/system/relations.h"
 
@@ -159,7 +160,7 @@ Routines object_identity_routines() {
   return {{.name = "pg_identify_object",
            .parameters = {oid, oid, int4},
            .result = record,
-           .evaluator = strict<identity_of_object>,
+           .evaluator = describing<identity_of_object>,
            .stability = Stability::stable,
            .outputs = {{"type", text}, {"schema", text}, {"name", text}, {"identity", text}}}};
 }

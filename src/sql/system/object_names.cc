@@ -11,6 +11,7 @@
 #include "sql/parser/parser.h"
 #include "sql/system/builtins.h"
 #include "sql/system/contents.h"
+#include "sql/system/describing.h"
 #include "sql/system/relations.h"
 #include "sql/system/stored_functions.h"
 #include "sql/types/object_reference.h"
@@ -230,7 +231,7 @@ Routines object_name_routines() {
   using enum TypeId;
   constexpr Stability stable = Stability::stable;
   return {
-      {"pg_describe_object", {oid, oid, int4}, text, strict<description_of_object>, stable},
+      {"pg_describe_object", {oid, oid, int4}, text, describing<description_of_object>, stable},
       {"pg_typeof", {any_element}, regtype, type_of_argument, stable, /*accepts_nulls=*/true},
       {"pg_typeof", {any_array}, regtype, type_of_argument, stable, /*accepts_nulls=*/true},
       {"to_regclass", {text}, regclass, strict<reference_or_null>, stable},

@@ -4,6 +4,7 @@
 #include "sql/expression/strict.h"
 #include "sql/parser/parser.h"
 #include "sql/system/contents.h"
+#include "sql/system/describing.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
 #include "sql/system/view_text.h"
@@ -180,15 +181,15 @@ Routines object_routines() {
   using enum TypeId;
   constexpr Stability stable = Stability::stable;
   return {
-      {"col_description", {oid, int4}, text, strict<column_description>, stable},
-      {"obj_description", {oid}, text, strict<any_description>, stable},
-      {"obj_description", {oid, name}, text, strict<description_in>, stable},
-      {"shobj_description", {oid, name}, text, strict<description_in>, stable},
-      {"pg_get_viewdef", {oid}, text, strict<view_definition>, stable},
-      {"pg_get_viewdef", {oid, boolean}, text, strict<laid_out_definition>, stable},
-      {"pg_get_viewdef", {oid, int4}, text, strict<laid_out_definition>, stable},
-      {"pg_get_viewdef", {text}, text, strict<view_definition_by_name>, stable},
-      {"pg_get_viewdef", {text, boolean}, text, strict<laid_out_definition_by_name>, stable},
+      {"col_description", {oid, int4}, text, describing<column_description>, stable},
+      {"obj_description", {oid}, text, describing<any_description>, stable},
+      {"obj_description", {oid, name}, text, describing<description_in>, stable},
+      {"shobj_description", {oid, name}, text, describing<description_in>, stable},
+      {"pg_get_viewdef", {oid}, text, describing<view_definition>, stable},
+      {"pg_get_viewdef", {oid, boolean}, text, describing<laid_out_definition>, stable},
+      {"pg_get_viewdef", {oid, int4}, text, describing<laid_out_definition>, stable},
+      {"pg_get_viewdef", {text}, text, describing<view_definition_by_name>, stable},
+      {"pg_get_viewdef", {text, boolean}, text, describing<laid_out_definition_by_name>, stable},
       {"pg_sequence_last_value", {regclass}, int8, strict<sequence_last_value>, Stability::volatile_call},
   };
 }

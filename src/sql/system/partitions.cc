@@ -14,6 +14,7 @@
 #include "sql/parser/identifiers.h"
 #include "sql/system/builtins.h"
 #include "sql/system/contents.h"
+#include "sql/system/describing.h"
 #include "sql/system/row_writer.h"
 #include "sql/types/array.h"
 #include "sql/types/codecs/codec.h"
@@ -75,14 +76,15 @@ class BoundWriter {
   std::string literal(const BoundValue& value, Type type) const {
     if (value.kind != Kind::value)
       return value.kind == Kind::null ? "NULL" : value.kind == Kind::minimum ? "MINVALUE" : "MAXVALUE";
+    if (type.is(TypeId::boolean)) return value.text == "t" ? "true" : "false";
     std::string text = value.text;
     if (type.id == TypeId::timestamp_tz) {
       Arena arena;
       text.clear();
       append_text(type, parse_text(type, value.text, execution_.time(), arena), execution_.time().zone, text);
     }
-    const bool is_bare = type.is(TypeId::boolean) || type.is(TypeId::int4) ||
-                         (type.is(TypeId::numeric) && text.find('.') != std::string::npos);
+    const bool is_bare =
+        type.is(TypeId::int4) || (type.is(TypeId::numeric) && text.find('.') != std::string::npos);
     return is_bare && !text.starts_with('-') ? text : quote_literal(text);
   }
 
@@ -282,19 +284,19 @@ Routines partition_routines() {
   using enum TypeId;
   constexpr Stability stable = Stability::stable;
   return {
-      {"pg_get_partition_constraintdef", {oid}, text, strict<partition_condition>, stable},
-      {"pg_get_partkeydef", {oid}, text, strict<partition_key_definition>, stable},
+      {"pg_get_partition_constraintdef", {oid}, text, describing<partition_condition>, stable},
+      {"pg_get_partkeydef", {oid}, text, describing<partition_key_definition>, stable},
       {.name = "pg_partition_ancestors",
        .parameters = {regclass},
        .result = regclass,
-       .evaluator = strict<partition_ancestors>,
+       .evaluator = describing<partition_ancestors>,
        .stability = stable,
        .generator = array_elements},
-      {"pg_partition_root", {regclass}, regclass, strict<partition_root>, stable},
+      {"pg_partition_root", {regclass}, regclass, describing<partition_root>, stable},
       {.name = "pg_partition_tree",
        .parameters = {regclass},
        .result = record,
-       .evaluator = strict<partition_tree>,
+       .evaluator = describing<partition_tree>,
        .stability = stable,
        .generator = array_elements,
        .outputs = {{"relid", regclass}, {"parentrelid", regclass}, {"isleaf", boolean}, {"level", int4}}},

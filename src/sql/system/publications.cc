@@ -11,6 +11,7 @@
 #include "sql/executor/workspace.h"
 #include "sql/expression/strict.h"
 #include "sql/replication/slot_creation.h"
+#include "sql/system/describing.h"
 #include "sql/system/row_writer.h"
 #include "sql/types/array.h"
 #include "sql/types/composite.h"
@@ -97,14 +98,16 @@ Value replayed_position(Call call) {
   return call.host().setting("in_hot_standby") == "on" ? current_position(call) : Value::null();
 }
 
-// A message gets its position only with its commit. So this gives one from which a stream would have it.
+// A message gets its position only with its commit. This gives one that lies before that, and beyond all
+// that any slot can have confirmed so far.
 Value emit_message(Call call, bool is_transactional, std::string_view prefix, std::string_view content) {
   const Execution& execution = Execution::of(call.context);
   reject(execution.has_helpers(), "pg_logical_emit_message in a change of a table");
   reject(!is_transactional, "a message of the change feed that is not transactional");
   SessionState& session = execution.session();
   session.block.require_writable("pg_logical_emit_message()");
-  const Value position = current_position(call);
+  FeedLog& log = session.workspace.replication_slots().log();
+  const Value position = log.is_storing() ? as_lsn(FeedPosition{log.end().last + 1}) : current_position(call);
   session.block.captured_changes(session).add_message(prefix, content);
   return position;
 }
@@ -234,11 +237,15 @@ Routines publication_routines() {
       {.name = "pg_get_publication_tables",
        .parameters = {text},
        .result = record,
-       .evaluator = strict<tables_of_publication>,
+       .evaluator = describing<tables_of_publication>,
        .stability = Stability::stable,
        .generator = array_elements,
        .outputs = {{"relid", oid}, {"attrs", int2_vector}, {"qual", text}}},
-      {"pg_get_replica_identity_index", {regclass}, oid, strict<replica_identity_index>, Stability::stable},
+      {"pg_get_replica_identity_index",
+       {regclass},
+       oid,
+       describing<replica_identity_index>,
+       Stability::stable},
       {"pg_last_wal_receive_lsn", {}, pg_lsn, strict<replayed_position>, each_time},
       {"pg_last_wal_replay_lsn", {}, pg_lsn, strict<replayed_position>, each_time},
       {"pg_logical_emit_message", {boolean, text, bytea}, pg_lsn, strict<emit_message>, each_time},

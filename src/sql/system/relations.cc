@@ -6,6 +6,7 @@
 #include "base/memory_account.h"
 #include "sql/planner/system_relations.h"
 #include "sql/system/declarations.h"
+#include "sql/system/describing.h"
 #include "sql/system/row_writer.h"
 
 namespace spillway::sql::system {
@@ -13,16 +14,24 @@ namespace {
 
 constexpr uint32_t first_declared_view_oid = 12100;  // PostgreSQL has no fixed ones.
 
+// The other views show sessions, settings and the like, as they are now.
+bool describes_objects(const ComputedRelation& relation) {
+  return relation.oid < oids::first_view || relation.space == information_schema_id ||
+         relation.name == "pg_publication_tables" || relation.name == "pg_sequences";
+}
+
 SystemRelation declare(const ComputedRelation& relation) {
   const RowLayout layout(relation.layout);
   return {.space = relation.space,
           .name = relation.name,
           .oid = relation.oid,
           .columns = layout.columns,
-          .fill = [layout, fill = relation.fill, is_view = relation.oid >= oids::first_view](
-                      Execution& execution, RowSink& sink) {
+          .fill = [layout, fill = relation.fill, is_view = relation.oid >= oids::first_view,
+                   describes = describes_objects(relation)](Execution& execution, RowSink& sink) {
             // The tables follow the snapshot. A view may show how far other transactions have come.
             if (is_view) execution.transaction().observe_others();
+            const auto description =
+                describes ? begin_description(execution) : CatalogView::Description(nullptr);
             RowWriter writer(layout, execution, sink);
             if (fill != nullptr) fill(writer);
             writer.flush();

@@ -35,7 +35,9 @@ RowLayout::RowLayout(std::string_view declaration) {
   }
 }
 
-const Schema& RowWriter::schema() const { return *execution_.plan().schema; }
+const Schema& RowWriter::schema() const {
+  return execution_.session().catalog.describes_the_past() ? execution_.schema() : *execution_.plan().schema;
+}
 
 std::vector<const Object*> RowWriter::objects() const {
   const std::optional<ObjectId> database = execution_.session().search_path().database();

@@ -40,7 +40,7 @@ class RowWriter {
       : layout_(layout), execution_(execution), sink_(sink) {}
 
   Execution& execution() const { return execution_; }
-  // That of the plan: the session's own may have changed since a cursor was declared.
+  // That of the snapshot, or else of the plan: the session's own may have changed since a cursor was declared.
   const Schema& schema() const;
   // The namespaces of the session's database, and all that lies in them.
   std::vector<const Object*> objects() const;

@@ -179,12 +179,13 @@ std::string export_snapshot(Call call) {
   reject(execution.has_helpers(), "pg_export_snapshot in a change of a table");
   if (session.block.has_savepoints())
     fail(sqlstate::active_sql_transaction, "cannot export a snapshot from a subtransaction");
-  Snapshot snapshot = or_fail(execution.has_view() ? execution.view().export_snapshot()
-                                                   : or_fail(session.transaction.view()).export_snapshot());
+  const Snapshot snapshot =
+      or_fail(execution.has_view() ? execution.view().export_snapshot()
+                                   : or_fail(session.transaction.view()).export_snapshot());
   return session.block.exported_snapshots()
       .emplace_front(session.workspace.exported_snapshots(),
-                     ExportedSnapshots::Entry{std::move(snapshot), session.search_path().database(),
-                                              execution.plan().schema},
+                     ExportedSnapshots::Entry{snapshot, session.search_path().database(),
+                                              session.catalog.schemas_of(snapshot, execution.plan().schema)},
                      session.random_bits())
       .name();
 }

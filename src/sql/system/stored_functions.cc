@@ -15,6 +15,7 @@
 #include "sql/planner/definitions.h"
 #include "sql/planner/session_functions.h"
 #include "sql/settings/parameters.h"
+#include "sql/system/describing.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
 
@@ -299,11 +300,11 @@ void fill_standard_triggers(RowWriter& writer) {
 Routines stored_function_routines() {
   using enum TypeId;
   return {
-      {"pg_get_functiondef", {oid}, text, strict<function_definition>, Stability::stable},
-      {"pg_get_triggerdef", {oid}, text, strict<plain_trigger_definition>, Stability::stable},
-      {"pg_get_triggerdef", {oid, boolean}, text, strict<trigger_definition>, Stability::stable},
-      {"pg_get_ruledef", {oid}, text, strict<plain_rule_definition>, Stability::stable},
-      {"pg_get_ruledef", {oid, boolean}, text, strict<rule_definition>, Stability::stable},
+      {"pg_get_functiondef", {oid}, text, describing<function_definition>, Stability::stable},
+      {"pg_get_triggerdef", {oid}, text, describing<plain_trigger_definition>, Stability::stable},
+      {"pg_get_triggerdef", {oid, boolean}, text, describing<trigger_definition>, Stability::stable},
+      {"pg_get_ruledef", {oid}, text, describing<plain_rule_definition>, Stability::stable},
+      {"pg_get_ruledef", {oid, boolean}, text, describing<rule_definition>, Stability::stable},
       trigger_depth_routine(),
   };
 }

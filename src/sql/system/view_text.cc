@@ -1,8 +1,5 @@
 #include "sql/system/view_text.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
@@ -120,12 +117,6 @@ class ViewWriter {
 
   static bool is_name(const Token& token) {
     return token.kind == TokenKind::word || token.kind == TokenKind::quoted_name;
-  }
-
-  static std::string name_in(const Token& token) {
-    if (token.kind == TokenKind::quoted_name)
-      return absl::StrReplaceAll(std::string(token.text.substr(1, token.text.size() - 2)), {{"\"\"", "\""}});
-    return absl::AsciiStrToLower(std::string(token.text));
   }
 
   size_t offset_of(const Token& token) const { return token.text.data() - view_.query.data(); }

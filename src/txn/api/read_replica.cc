@@ -86,8 +86,8 @@ Lsn ReadReplica::fix_position(Transaction& transaction, std::optional<Lsn> posit
   return transaction.session_->reader().fix_position(position);
 }
 
-bool ReadReplica::has_snapshot(const Transaction& transaction) {
-  return transaction.session_->reader().transaction_snapshot_if_taken().has_value();
+std::optional<Lsn> ReadReplica::snapshot_of(const Transaction& transaction) {
+  return transaction.session_->reader().transaction_snapshot_if_taken();
 }
 
 }  // namespace spillway::txn

@@ -63,7 +63,8 @@ class ReadReplica {
   // As Reader::fix_position() says.
   static Lsn fix_position(Transaction& transaction, std::optional<Lsn> position = std::nullopt);
   // Whether it has taken the one snapshot in which it will read to its end.
-  static bool has_snapshot(const Transaction& transaction);
+  static bool has_snapshot(const Transaction& transaction) { return snapshot_of(transaction).has_value(); }
+  static std::optional<Lsn> snapshot_of(const Transaction& transaction);
 
  private:
   explicit ReadReplica(Source source);
