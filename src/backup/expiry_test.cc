@@ -132,14 +132,15 @@ Result<ExpiryReport> expire(BackupStory& story, const ExpiryOptions& options) {
   return story.tool().run([&] { return expire_backups(story.tool(), options, quietly); });
 }
 
-TEST(ExpiryPolicy, WithoutBirthsATombstoneFreesOnlyTheRecordOfTheOriginal) {
+TEST(ExpiryPolicy, WithoutBirthsATombstoneFreesNoRecord) {
   const auto whereabouts = [](uint32_t birth_in_record, bool was_announced, uint32_t birth_of_removed) {
     CatalogEntry heir = backup_of_day(2);
     heir.tombstones.insert({.backup = BackupId{1}, .directory = birth_of_removed});
     const StoredRecord record{{.backup = BackupId{1}, .birth = birth_in_record}, {}, was_announced};
     return find_whereabouts(record, {{0, {.backups = {heir}}}}, {});
   };
-  EXPECT_EQ(whereabouts(unknown_birth, true, unknown_birth), Whereabouts::gone);
+  EXPECT_EQ(whereabouts(unknown_birth, true, unknown_birth), Whereabouts::missing);
+  EXPECT_EQ(whereabouts(unknown_birth, true, birth_of_original), Whereabouts::gone);
   EXPECT_EQ(whereabouts(unknown_birth, false, unknown_birth), Whereabouts::missing);
   EXPECT_EQ(whereabouts(unknown_birth, false, birth_of_original), Whereabouts::missing);
   EXPECT_EQ(whereabouts(unknown_birth, true, birth_of_undated_copy), Whereabouts::missing);

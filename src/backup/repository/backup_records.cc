@@ -94,14 +94,15 @@ std::optional<CopyId> CopyId::parse(std::string_view text) {
 uint32_t birth_of_directory(const std::string& location) {
   struct statx directory{};
   if (storage::Location::names_servers(location) ||
-      statx(AT_FDCWD, location.c_str(), 0, STATX_BTIME, &directory) != 0 ||
-      (directory.stx_mask & STATX_BTIME) == 0)
+      statx(AT_FDCWD, location.c_str(), 0, STATX_BTIME, &directory) != 0)
     return unknown_birth;
-  std::string birth = fmt::format("{}.{}", directory.stx_btime.tv_sec, directory.stx_btime.tv_nsec);
-  // ext4 dates its root only to the second. The ids of some other file systems change with each mount.
+  std::string birth;
+  if ((directory.stx_mask & STATX_BTIME) != 0)
+    birth = fmt::format("{}.{}", directory.stx_btime.tv_sec, directory.stx_btime.tv_nsec);
+  // ext4 dates its root only to the second, and nothing if its inodes are small. The ids of some other file systems change with each mount.
   if (struct statfs disk{}; statfs(location.c_str(), &disk) == 0 && disk.f_type == EXT4_SUPER_MAGIC)
     birth += bytes_of(disk.f_fsid);
-  return crc32c(birth);
+  return birth.empty() ? unknown_birth : crc32c(birth);
 }
 
 uint32_t checksum_of_path(const std::string& location) {
@@ -125,7 +126,7 @@ bool StoredRecord::is_of(uint32_t copy_birth) const {
 // Example: two disks take turns at one mount point, and each has a copy. If neither has a birth, they share one
 // record, and the expiry of one copy would free the log of the other.
 bool StoredRecord::ends_with(uint32_t copy_birth) const {
-  return is_of(copy_birth) && (was_announced || (birth != unknown_birth && birth != birth_of_undated_copy));
+  return is_of(copy_birth) && copy_birth != unknown_birth && copy_birth != birth_of_undated_copy;
 }
 
 Status write_backup_record(const Destination& archive, ClusterId cluster, std::string_view writer,

@@ -8,7 +8,7 @@
 //        the same path, and each may hold a copy of one backup.
 //   RC4. A server's lost disk is replaced as a matter of course, so there the directory's birth says nothing.
 //        Each backup's own birth is compared with its label instead, and one original part makes an original.
-//   RC5. A birth that is unknown is no proof. Then a tombstone frees only the record that `backup` announced.
+//   RC5. A birth that is unknown is no proof. Then a tombstone frees no record, and only `--forget` does.
 #pragma once
 
 #include "backup/repository/repository.h"

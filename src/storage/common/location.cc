@@ -1,10 +1,11 @@
 #include "storage/common/location.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <climits>
 #include <filesystem>
+#include <regex>
 
 #include "storage/placement/shards.h"
 
@@ -19,17 +20,11 @@ std::string normalized(std::string_view path) {
 }
 
 // As for scp and rsync, a colon before the first slash names a scheme or a host. But backups are often named
-// after their time, as in 2027-01-05T09:30.
+// after their time, as in 2027-01-05T09:30. That counts only where no host can be meant: nas-1:22 is one.
 bool names_scheme_or_host(std::string_view text) {
-  const std::string_view first = text.substr(0, text.find('/'));
-  const size_t colon = first.find(':');
-  if (colon == std::string_view::npos) return false;
-  const auto is_digit = [&](size_t index) {
-    return index < first.size() && absl::ascii_isdigit(first[index]);
-  };
-  const bool is_time =
-      colon > 0 && is_digit(colon - 1) && is_digit(colon + 1) && is_digit(colon + 2) && !is_digit(colon + 3);
-  return !is_time;
+  static const std::regex time(R"(([^@:]*[_ ]|[^@:]*\d{4}-?\d\d-?\d\d[T-])?([01]?\d|2[0-3]):[0-5]\d(\D.*)?)");
+  const std::string first(text.substr(0, std::min<size_t>(text.find('/'), NAME_MAX)));
+  return first.find(':') != std::string::npos && !std::regex_match(first, time);
 }
 
 }  // namespace
