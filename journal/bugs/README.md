@@ -732,3 +732,7 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A stream that failed withheld the sound commits before the failure](feed-failure-withheld-sound-commits.md) |
 |  | [A subscriber never got a long value that an update wrote again](feed-long-value-never-sent.md) |
 |  | [A stream was refused beside large commits, or stopped at a long prefix](feed-stopped-for-no-reason.md) |
+|  | [Expiry on one disk freed the log of another that it could not tell from it](backup-expiry-on-an-unknown-disk.md) |
+|  | [A host whose name ends in a digit was taken for a time](backup-host-taken-for-a-time.md) |
+|  | [The check after an upgrade stopped inserts, slowed a failover, or never ended](upgrade-check-stopped-service.md) |
+|  | [The upgrade bound a name to a namesake, or left it to miss a rename](upgrade-guessed-what-a-name-means.md) |

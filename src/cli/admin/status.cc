@@ -157,6 +157,8 @@ std::string format_table(const Survey& survey, bool in_colour) {
   for (const std::string& slot : outlook.describe_slots()) table += fmt::format("Slot     {}\n", slot);
   if (const std::string& why = survey.primary()->status.handover; !why.empty())
     table += fmt::format("Handover {}\n", why);
+  for (const std::string& note : survey.primary()->status.notes)
+    table += fmt::format("Note     The {}.\n", note);
   return table + format_versions(survey);
 }
 

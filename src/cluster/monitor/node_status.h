@@ -135,8 +135,9 @@ struct NodeStatus {
   Statistics counters;
   double commit_p99_ms = 0;  // Over the last second.
   sql::LockFindings locks;
-  std::string backlog;   // As BacklogMeter describes it.
-  std::string handover;  // Why its predecessor gave it the lead, if that did so by itself.
+  std::string backlog;             // As BacklogMeter describes it.
+  std::string handover;            // Why its predecessor gave it the lead, if that did so by itself.
+  std::vector<std::string> notes;  // For the operator, about what does no harm for now.
   Capacity capacity;
   std::vector<sql::SlotOutlook> slots;
   uint64_t outlined_pages = 0;
@@ -152,6 +153,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, name, cluster, state
                                                 memory_links, log_links, store_links, removed_nodes,
                                                 roster_size, orders, locks, forgotten_nodes, free_disk_bytes,
                                                 capacity, is_warm, backlog, is_abridged, clients, slots,
-                                                handover)
+                                                handover, notes)
 
 }  // namespace spillway::cluster

@@ -403,6 +403,7 @@ Json describe(const Survey& survey) {
           {"outlook", survey.primary() != nullptr ? Outlook(survey).to_json() : Json()},
           {"epoch", primary.epoch},
           {"handover", primary.handover},
+          {"notes", primary.notes},
           {"commit_p99_ms", primary.commit_p99_ms}};
 }
 

@@ -82,7 +82,12 @@ Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_pt
       settings_(environment, cluster, database_->epoch(), [this] { return database_->storage_membership(); }),
       tasks_(environment) {
   tasks_.spawn([this] { sample_commits(); });
-  tasks_.spawn([this] { engine_->repairs().upgrade().run(); }, io::StackSize::large);
+  tasks_.spawn(
+      [&upgrade = engine_->repairs().upgrade()] {
+        upgrade.run();
+        if (!io::is_cancelled()) upgrade.watch_unbound_names();
+      },
+      io::StackSize::large);
   tasks_.spawn([this] { engine_->tend_change_feed(); }, io::StackSize::large);
 }
 
@@ -156,6 +161,7 @@ NodeStatus Primary::status() const {
   status.capacity = {readings.level("hot_set_bytes"), readings.level("remote_memory_bytes"),
                      readings.level("reads_saved_by_a_memory_node_percent"), growth_.bytes_a_day(),
                      growth_.span_s()};
+  status.notes = engine_->repairs().upgrade().notes();
   status.slots = engine_->slot_outlooks();
   status.outlined_pages = readings.level("outlined_pages_total");
   status.verified_pages = readings.level("verified_pages_total");

@@ -79,6 +79,7 @@ Status rebuild_one_by_one(const RebuildTools& tools, const Table& table) {
 Status IndexUpgrade::open() {
   ASSIGN_OR_RETURN(const UpgradeStage stage, read_stage());
   is_done_ = has_made_a_pass_ = stage.is_done;
+  has_taken_over_ = stage.is_withdrawal_stored;
   if (!is_done_) {
     trouble_ =
         "checks the indexes of an earlier version, and uses none before; see `spillway trust-indexes --help`";
@@ -114,13 +115,27 @@ void IndexUpgrade::run() {
   repeat_until_done([this] { return attempt(); });
 }
 
+void IndexUpgrade::watch_unbound_names() {
+  const io::UnitOfWork gives_way;
+  std::optional<SchemaVersion> described;
+  do {
+    const SchemaVersion version = tools_.catalog.version();
+    if (version == described) continue;
+    Result<std::vector<std::string>> found = describe_unbound_names(tools_);
+    if (!found.ok()) continue;
+    notes_ = *std::move(found);
+    described = version;
+    if (notes_.empty()) return;  // Only a copy of such a definition can have another.
+  } while (io::sleep_for(least_pause).ok());
+}
+
 void IndexUpgrade::note_pass() {
   has_made_a_pass_ = true;
   passed_.notify();
 }
 
 void IndexUpgrade::await_first_pass(io::Deadline deadline) {
-  passed_.wait_until(deadline, [this] { return has_made_a_pass_; }).ignore();
+  passed_.wait_until(deadline, [this] { return has_made_a_pass_ || has_taken_over_; }).ignore();
 }
 
 Result<std::string> IndexUpgrade::trust_indexes() {

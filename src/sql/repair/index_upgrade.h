@@ -13,6 +13,7 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
 #include "io/tasks/signal.h"
 #include "io/tasks/sync.h"
@@ -28,7 +29,10 @@ class IndexUpgrade {
   Status open();  // It writes nothing.
   // Returns when all is done, or the task is cancelled.
   void run();
-  // Until run() has tried each table that has an index out of use, or the deadline has come.
+  // After run(). It keeps notes() current, and returns once there are none, or the task is cancelled.
+  void watch_unbound_names();
+  // Until run() has tried each table that has an index out of use, or the deadline has come. Only the first
+  // primary waits, since the clients of a later one have been served already, and are owed a quick failover.
   void await_first_pass(io::Deadline deadline);
   Result<std::string> trust_indexes();  // IU3.
 
@@ -37,6 +41,7 @@ class IndexUpgrade {
 
   // For `spillway status`.
   const std::string& trouble() const { return trouble_; }
+  const std::vector<std::string>& notes() const { return notes_; }  // They leave the cluster healthy.
 
  private:
   void note_pass();
@@ -51,7 +56,9 @@ class IndexUpgrade {
   const RebuildTools& tools_;
   io::Mutex judging_;  // So that the operator's word cannot overtake a finding.
   std::string trouble_;
+  std::vector<std::string> notes_;
   bool is_done_ = false;
+  bool has_taken_over_ = false;  // An earlier primary has begun the check.
   std::set<ObjectId> compared_;
   std::set<ObjectId> obey_their_rules_;
   bool has_made_a_pass_ = false;

@@ -1,147 +1,93 @@
 #include "sql/repair/name_upgrade.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/ranges.h>
 
-#include <map>
 #include <ranges>
 #include <set>
 
 #include "sql/catalog/references.h"
 #include "sql/catalog/stored_texts.h"
 #include "sql/ddl/name_literals.h"
+#include "sql/ddl/unbound_names.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/parser/deparse.h"
 #include "sql/parser/identifiers.h"
 #include "sql/parser/splice.h"
 #include "sql/planner/views.h"
 #include "sql/repair/repair_session.h"
-#include "sql/types/object_reference.h"
 
 namespace spillway::sql {
 namespace {
 
 class NameReplacer {
  public:
-  NameReplacer(SessionState& session, const Object& holder)
-      : session_(session),
-        holder_(holder.name),
-        own_namespace_(quote_identifier(name_of_namespace(*session.catalog.schema(), holder.parent))) {}
+  explicit NameReplacer(SessionState& session) : session_(session) {}
 
   bool has_replaced_any() const { return has_replaced_any_; }
 
-  // The text is converted to the type `wanted`, if that is known.
-  void replace_in(std::string& text, Type wanted = {}) {
-    if (text.find('\'') == std::string::npos) return;
-    const StoredExpression stored(text);
+  void replace_in(std::string& text, std::span<const StoredName> names) {
     Respellings ids;
     AddedCasts casts;
-    const auto replace = [&](const ast::Literal& literal, Type type) {
-      const std::optional<ObjectId> id = id_for(type, literal.text);
-      if (id) ids[literal.offset] = text_of(*id);
-      return id.has_value();
-    };
-    const auto replace_if_name = [&](const ast::Expr& value, Type type) {
-      const auto* literal = value.as<ast::Literal>();
-      if (literal == nullptr || literal->kind != ast::Literal::Kind::string) return;
-      if (is_object_reference(type) && replace(*literal, type)) casts[literal->offset] = to_string(type);
-    };
-    for_each_name_literal(stored.node(), replace);
-    for_each_argument(stored.node(), replace_if_name);
-    replace_if_name(stored.node(), wanted);
-    if (!ids.empty()) text = deparse_expression(stored.node(), ids, {}, casts);
+    for (const StoredName& name : names) {
+      const std::optional<ObjectId> id = id_for(name);
+      if (!id) continue;
+      ids[name.offset] = text_of(*id);
+      if (!name.is_cast) casts[name.offset] = to_string(name.type);
+    }
+    if (!ids.empty()) text = deparse_expression(StoredExpression(text).node(), ids, {}, casts);
   }
 
   void replace_in(StoredView& view) {
-    for (const auto ids = ids_by_offset(view); const auto& [offset, id] : std::views::reverse(ids)) {
+    for (const auto names = names_stored_in(view, session_);
+         const StoredName& name : std::views::reverse(names)) {
+      const std::optional<ObjectId> id = id_for(name);
+      if (!id) continue;
       Splicer splicer(view.query);
-      splicer.replace_string(offset, text_of(id));
+      splicer.replace_string(name.offset, text_of(*id));
       std::string query = splicer.result();
       const auto shift = [&](uint32_t& later) {
-        later += later > offset ? query.size() - view.query.size() : 0;
+        later += later > name.offset ? query.size() - view.query.size() : 0;
       };
       std::ranges::for_each(view.bindings, shift, &RelationBinding::offset);
       std::ranges::for_each(view.types, shift, &TypeBinding::offset);
       std::ranges::for_each(view.id_offsets, shift);
       view.query = std::move(query);
-      view.id_offsets.push_back(offset);
-      view.dependencies.push_back({{view.id}, {id}});
+      view.id_offsets.push_back(name.offset);
+      view.dependencies.push_back({{view.id}, {*id}});
     }
   }
 
  private:
   // NU1.
-  std::optional<ObjectId> id_for(Type type, std::string_view name) {
-    if (id_in(name)) return std::nullopt;
-    const std::optional<ObjectId> id = find_under(own_namespace_ + ", public", type, name);
-    if (id != find_under("public, " + own_namespace_, type, name)) {
-      spdlog::warn(
-          R"(a name in the definition of {}.{} means an object in that schema and another in public, )"
-          "so it is still looked up at each use. Define it again with the schema's name",
-          own_namespace_, quote_identifier(holder_));
-      return std::nullopt;  // NU2.
+  std::optional<ObjectId> id_for(const StoredName& name) try {
+    const std::shared_ptr<const Schema> schema = session_.catalog.schema();
+    std::vector<std::string> path{"pg_catalog"};
+    for (const std::vector<const Object*>& meanings : possible_meanings(name, *schema, session_.database())) {
+      const ObjectId parent = meanings.front()->parent;
+      if (std::ranges::count(meanings, parent, &Object::parent) < std::ssize(meanings))
+        return std::nullopt;  // NU2.
+      if (const auto* space = schema->find<Namespace>(parent)) path.push_back(quote_identifier(space->name));
     }
+    session_.set_setting("search_path", fmt::format("{}", fmt::join(path, ", ")), /*local=*/true);
+    const std::optional<ObjectId> id = lock_named_by(session_, name.type, name.text);
     has_replaced_any_ |= id.has_value();
     return id;
-  }
-
-  std::optional<ObjectId> find_under(const std::string& search_path, Type type, std::string_view name) try {
-    session_.set_setting("search_path", search_path, /*local=*/true);
-    return lock_named_by(session_, type, name);
   } catch (const SqlError& error) {
     if (!is_fault_of_query(error) && !is_for_missing_object(error)) throw;
     return std::nullopt;  // NU2.
   }
 
-  std::map<uint32_t, ObjectId> ids_by_offset(const StoredView& view) try {
-    Plan plan;
-    session_.set_context_of(plan);
-    ParameterTypes none{.may_grow = false};
-    Planner planner(plan, none);
-    ViewUses uses;
-    const ViewScope scope(planner, view);
-    planner.view_context().uses = &uses;
-    bind_query(scope.query(), planner);
-    std::map<uint32_t, ObjectId> ids;
-    for (const auto& [offset, type, name] : planner.binder().name_literals()) {
-      if (const std::optional<ObjectId> id = id_for(type, name)) ids[offset] = *id;
-    }
-    return ids;
-  } catch (const SqlError& error) {
-    if (!is_fault_of_query(error)) throw;
-    return {};  // Nobody can read that view.
-  }
-
-  // Of the calls of users' functions, each with the type of its parameter.
-  void for_each_argument(const ast::Expr& root, absl::FunctionRef<void(const ast::Expr&, Type)> visit) {
-    const std::shared_ptr<const Schema> schema = session_.catalog.schema();
-    walk(root, [&](const ast::Expr& node) {
-      const auto* call = node.as<ast::FunctionCall>();
-      const auto* function =
-          call == nullptr ? nullptr
-                          : schema->find<StoredFunction>(stored_type_id(call->name).value_or(ObjectId{}));
-      const auto match = function == nullptr ? std::nullopt : ArgumentMatch::of(*function, *call);
-      for (size_t i = 0; match && i < call->arguments.size(); ++i) visit(call->arguments[i], match->types[i]);
-      return true;
-    });
-  }
-
   SessionState& session_;
-  const std::string holder_;
-  const std::string own_namespace_;
   bool has_replaced_any_ = false;
 };
 
 template <typename Kind>
 void replace_and_store(Kind object, RepairSession& session) {
-  NameReplacer replacer(session.execution().session(), object);
-  if constexpr (std::same_as<Kind, StoredView>) {
-    replacer.replace_in(object);
-  } else if constexpr (std::same_as<Kind, StoredFunction>) {
-    for (FunctionParameter& parameter : object.parameters)
-      replacer.replace_in(parameter.default_text, parameter.declared.type);
-  } else {
-    for_each_stored_expression(object, [&](std::string& text) { replacer.replace_in(text); });
-  }
+  NameReplacer replacer(session.execution().session());
+  if constexpr (std::same_as<Kind, StoredView>) replacer.replace_in(object);
+  for_each_text_with_names(
+      object, session.execution().session(),
+      [&](std::string& text, std::span<const StoredName> names) { replacer.replace_in(text, names); });
   if constexpr (std::same_as<Kind, Table>) {
     if (object.definition) {
       StoredView definition = *object.definition;
@@ -186,6 +132,28 @@ Status replace_names_by_ids(const RebuildTools& tools) {
                    replaced.message());
   }
   return {};
+}
+
+Result<std::vector<std::string>> describe_unbound_names(const RebuildTools& tools) {
+  std::vector<std::string> notes;
+  const std::shared_ptr<const Schema> schema = tools.catalog.current();
+  const auto describe = [&](const Object& holder, ObjectId database) {
+    if (!may_name_an_object(holder, *schema, database)) return;
+    RepairSession session(tools, holder.id, LockMode::shared);
+    for (const StoredName& name : all_names_stored_in(session.object(), session.execution().session())) {
+      if (possible_meanings(name, *schema, database).empty()) continue;
+      return notes.push_back(fmt::format(
+          "{} {} in database {} looks {} up at each use. Until it is defined again, what that may mean "
+          "cannot be renamed or dropped",
+          name_of(holder.kind()), qualified_name(*schema, holder.parent, holder.name),
+          quote_identifier(schema->holder_of(database)->name), quote_literal(name.text)));
+    }
+  };
+  for (const Object* holder : schema->objects()) {
+    if (const auto* space = schema->find<Namespace>(holder->parent))
+      RETURN_IF_ERROR(run_guarded([&] { describe(*holder, space->parent); }));
+  }
+  return notes;
 }
 
 }  // namespace spillway::sql

@@ -142,7 +142,8 @@ Status mark_indexes(const RebuildTools& tools, ObjectId table, const std::set<Ob
       if (indexes.contains(index.id)) has_changed |= std::exchange(index.is_sound, are_sound) != are_sound;
     }
     if (!has_changed) return;
-    session.exclude_others();
+    // A plan that does without an index stays right when that comes back, so no report need be waited for.
+    if (!are_sound) session.exclude_others();
     session.store(std::move(changed));
     session.commit();
   });

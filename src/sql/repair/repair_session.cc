@@ -17,7 +17,7 @@ std::string database_of(const Schema& schema, ObjectId id) {
 
 }  // namespace
 
-RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
+RepairSession::RepairSession(const RebuildTools& tools, ObjectId id, LockMode mode)
     : settings_({"repair", Access::administrator}, database_of(*tools.catalog.current(), id)),
       state_(tools.catalog.database(), tools.catalog, system::catalog(), tools.workspace, tools.sessions,
              client_, settings_, tools.next_backend_id--, nullptr),
@@ -26,7 +26,7 @@ RepairSession::RepairSession(const RebuildTools& tools, ObjectId id)
   state_.activity.show_query("REPAIR");
   state_.activity.begin_transaction(timestamp_of(state_.activity.begin_statement()));
   state_.block.begin(state_.clock_timestamp());
-  state_.catalog.lock(id, LockMode::alter);
+  state_.catalog.lock(id, mode);
   old_ = state_.catalog.schema()->object(id);
   if (!old_) fail(sqlstate::undefined_table, "the table has been dropped meanwhile");
   plan_.schema = state_.catalog.schema();

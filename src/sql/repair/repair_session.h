@@ -15,7 +15,7 @@ namespace spillway::sql {
 
 class RepairSession {
  public:
-  RepairSession(const RebuildTools& tools, ObjectId id);
+  RepairSession(const RebuildTools& tools, ObjectId id, LockMode mode = LockMode::alter);
 
   const Object& object() const { return *old_; }
   const Table& table() const { return *old_->as<Table>(); }

@@ -1,11 +1,8 @@
 #include "sql/repair/repairs.h"
 
-#include <re2/re2.h>
-
 #include "base/testing/status_matchers.h"
 #include "btree/access/range_reader.h"
 #include "sql/catalog/records.h"
-#include "sql/catalog/stored_texts.h"
 #include "sql/testing/test_engine.h"
 #include "txn/api/database_parts.h"
 #include "txn/common/stored_format.h"
@@ -289,42 +286,54 @@ TEST(IndexUpgrade, ACheckThatCannotBeJudgedBecomesNotValidAndOneThatReadsTheCloc
   });
 }
 
-// 0.4.0 kept the name of the sequence `numbers` where no cast was written.
-void put_names_back(TestEngine& engine) {
-  const auto put_back = [](std::string& text) {
-    RE2::GlobalReplace(&text, R"(CAST\('\d+' AS regclass\))", "'numbers'");
-  };
-  Transaction transaction(*engine.database());
-  ASSERT_OK(transaction.begin());
-  for_each_record(transaction, RecordKind::object, [&](ObjectId id, Bytes record) {
-    if (record.find("AS regclass)") == Bytes::npos) return;
-    const auto object = decode_object(record, [](ObjectId, int64_t) { return nullptr; });
-    if (auto* table = dynamic_cast<Table*>(object.get())) for_each_stored_expression(*table, put_back);
-    if (auto* function = dynamic_cast<StoredFunction*>(object.get()))
-      for_each_stored_expression(*function, put_back);
-    ASSERT_OK(transaction.put(first_tree, record_key(RecordKind::object, id), encode_object(*object)));
-  });
-  ASSERT_OK(transaction.commit());
+TEST(IndexUpgrade, ACheckWhoseFunctionRaisesACodeOfItsOwnBecomesNotValid) {
+  for (const char* code : {"KP001", "program_limit_exceeded", "serialization_failure", "disk_full"}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession(engine).must(fmt::format(R"(
+          CREATE TABLE most AS SELECT 9 AS n;
+          CREATE FUNCTION fits(v int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+            IF v > (SELECT n FROM public.most) THEN RAISE 'too much' USING ERRCODE = '{}'; END IF; RETURN true; END $$;
+          CREATE TABLE t (n int CONSTRAINT small CHECK (fits(n))); INSERT INTO t VALUES (7); UPDATE most SET n = 5)",
+                                           code));
+      reopen_as_after_an_upgrade(engine, "0.4.0");
+      io::TaskGroup upgrade(engine.environment());
+      upgrade.spawn([&] { (*engine).repairs().upgrade().run(); }, io::StackSize::large);
+      ASSERT_OK(io::sleep_for(30s));
+      EXPECT_EQ((*engine).repairs().upgrade().trouble(), "") << code;
+      EXPECT_EQ(TestSession(engine)("SELECT conname FROM pg_constraint WHERE NOT convalidated"), "small");
+    });
+  }
 }
 
-TEST(NameUpgrade, ANameGetsAnIdOnlyIfItsMeaningIsClear) {
-  with_engine([](TestEngine& engine) {
-    TestSession(engine).must(R"(
-        CREATE SEQUENCE numbers; CREATE SCHEMA one; CREATE SCHEMA two; CREATE SEQUENCE two.numbers START 100;
-        CREATE FUNCTION next_id(s regclass DEFAULT 'numbers') RETURNS bigint LANGUAGE sql AS 'SELECT nextval(s)';
-        CREATE TABLE one.t (id bigint PRIMARY KEY DEFAULT next_id('numbers'));
-        CREATE TABLE two.t (id bigint PRIMARY KEY DEFAULT next_id('numbers')))");
-    put_names_back(engine);
-    reopen_as_after_an_upgrade(engine, "0.4.0");
-    (*engine).repairs().upgrade().run();
+TEST(IndexUpgrade, AnOpenReportKeepsNoIndexOutOfUse) {
+  for (const bool trusts : {false, true}) {
+    with_engine([&](TestEngine& engine) {
+      TestSession(engine).must(
+          "CREATE TABLE currency (name text UNIQUE); CREATE TABLE payment (reference text UNIQUE)");
+      reopen_as_after_an_upgrade(engine, "0.4.0");
+      TestSession report(engine);
+      report.must("BEGIN; TABLE currency");
+      io::TaskGroup upgrade(engine.environment());
+      IndexUpgrade& check = (*engine).repairs().upgrade();
+      upgrade.spawn([&] { trusts ? check.trust_indexes().status().ignore() : check.run(); },
+                    io::StackSize::large);
+      ASSERT_OK(io::sleep_for(5s));
+      EXPECT_EQ(TestSession(engine)("INSERT INTO payment VALUES ('first')"), "INSERT 0 1");
+      EXPECT_EQ(report("INSERT INTO currency VALUES ('EUR')"), "INSERT 0 1");
+      EXPECT_EQ(report("INSERT INTO currency VALUES ('EUR')"), "23505");
+    });
+  }
+}
 
-    TestSession sql(engine);
-    EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "1");
-    sql.must("SET search_path = two, public");
-    EXPECT_EQ(sql("INSERT INTO two.t DEFAULT VALUES RETURNING id"), "100");
-    EXPECT_EQ(sql("INSERT INTO one.t DEFAULT VALUES RETURNING id"), "2");
-    EXPECT_EQ(sql("SELECT next_id()"), "3");
-  });
+TEST(IndexUpgrade, OnlyTheFirstPrimaryKeepsItsClientsWaitingForTheCheck) {
+  for (const Bytes stage : {"0.4.0", "0.5.0 begun"}) {
+    with_engine([&](TestEngine& engine) {
+      reopen_as_after_an_upgrade(engine, stage);
+      const io::Deadline deadline = io::after(8s);
+      (*engine).repairs().upgrade().await_first_pass(deadline);
+      EXPECT_EQ(io::now() >= deadline, stage == "0.4.0");
+    });
+  }
 }
 
 // Leaves the newest table as 0.3.0 wrote it. Each of its long rows has one piece in chunks.

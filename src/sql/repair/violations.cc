@@ -84,11 +84,10 @@ std::optional<Violation> judge_row(const RowRule& rule, const Cursor::Row& store
     const auto is_of = [&](std::initializer_list<std::string_view> classes) {
       return std::ranges::count(classes, failure.state.code.substr(0, 2)) > 0;
     };
-    if (is_of({"0A", "21", "25", "2F", "3F", "42", "55"})) {
-      obstacle = failure.message;
-    } else if (!is_of({"22", "23", "P0"})) {  // Bad data, a domain's violation, and a function's RAISE.
-      throw;
-    }
+    // Only the node's own state can make another attempt end otherwise.
+    if (!failure.raised_code && is_of({"08", "40", "53", "57", "58", "72", "XX"})) throw;
+    // These are bad data, a domain's violation, and a function's RAISE.
+    if (!failure.raised_code && !is_of({"22", "23", "P0"})) obstacle = failure.message;
   }
   return Violation{std::string(stored.key), std::string(stored.value), rule.description, rule.check,
                    obstacle};

@@ -11,6 +11,7 @@
 #include "sql/ddl/owners.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/unbound_names.h"
 #include "sql/executor/action.h"
 #include "sql/executor/operation_list.h"
 #include "sql/executor/workspace.h"
@@ -206,8 +207,11 @@ class StatementPlanner {
     planner_.plan().writes_as = tag;
     // It takes no snapshot before it needs one. That of a build of hours would grow too old.
     return make_action(tag, [run, &node](Execution& execution) {
-      execution.session().catalog.begin_ddl();
-      run_beside_callers(execution.session(), [&] { run(node, execution); });
+      SessionState& session = execution.session();
+      session.catalog.begin_ddl();
+      const std::shared_ptr<const Schema> before = session.catalog.schema();
+      run_beside_callers(session, [&] { run(node, execution); });
+      require_unbound_names_to_keep_their_meaning(*before, session);
     });
   }
 
