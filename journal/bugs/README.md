@@ -736,3 +736,5 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A host whose name ends in a digit was taken for a time](backup-host-taken-for-a-time.md) |
 |  | [The check after an upgrade stopped inserts, slowed a failover, or never ended](upgrade-check-stopped-service.md) |
 |  | [The upgrade bound a name to a namesake, or left it to miss a rename](upgrade-guessed-what-a-name-means.md) |
+|  | [The catalog gave text columns a collation that DDL refuses](sql-default-collation-had-a-locale.md) |
+|  | [Among many storage nodes, an order never ended, another ended too soon, and a cut stopped all writes](store-limits-of-large-clusters.md) |

@@ -8,7 +8,8 @@
 
 **Fix:** It frees none, and `--forget` does. ext4 without such times is known by its file system's id, so it needs no `--forget`.
 
-**What cannot be mended:** A clone of a whole disk has the same id and the same times, and copying leaves no trace on the original. It is a copy that no command has seen.
+**What remains:** A clone of a whole disk has the same id and the same times, so the two still share one record. That has an expected failure.
+A fix is left to try: each expiry could replace a random mark in the directory, and record the new one in the archive. A disk that shows an outdated mark has then forked, and would get a record of its own.
 
 **Test:** `ExpiryPolicy.WithoutBirthsATombstoneFreesNoRecord`. Its predecessor demanded the opposite for that one case.
 

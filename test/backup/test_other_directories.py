@@ -2,6 +2,7 @@
 import contextlib
 import re
 import shutil
+import subprocess
 
 import pytest
 
@@ -162,6 +163,40 @@ def test_a_copy_that_expires_does_not_speak_for_one_on_another_disk_at_that_moun
     (tmp_path / "safe").rename(tmp_path / "usb")
     shutil.copytree(tmp_path / "daily", tmp_path / "usb", dirs_exist_ok=True)
     assert expire_in(tmp_path / "usb", tmp_path / "archive").returncode == 0 and not has_first_log(tmp_path)
+
+
+@contextlib.contextmanager
+def mounted(image, place):
+    place.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-o", "loop", image, place], check=True)
+    try:
+        yield place / "backups"
+    finally:
+        eventually(lambda: subprocess.run(["umount", place], check=False).returncode == 0)
+
+
+@needs_root
+@known_bug("a clone of a disk at the same mount point", case="clone")
+@pytest.mark.parametrize("is_clone", [False, True], ids=["no times of birth", "clone"])
+def test_two_disks_that_are_hard_to_tell_apart_take_turns(expire, tmp_path, is_clone):
+    """Inodes of 128 bytes have no room for a time of birth."""
+    images, usb, archive = [tmp_path / "first.image", tmp_path / "second.image"], tmp_path / "usb", tmp_path / "archive"
+    for image in images:
+        subprocess.run(["mkfs.ext4", "-q", "-I", "256" if is_clone else "128", image, "200M"], check=True, capture_output=True)
+        with mounted(image, usb) as backups:
+            shutil.copytree(tmp_path / "monthly", backups)
+    if is_clone:
+        subprocess.run(["cp", "--sparse=always", *images], check=True)
+    for image in images:
+        with mounted(image, usb) as backups:
+            assert expire_in(backups, archive).returncode in (0, 1)
+    shutil.copytree(tmp_path / "daily", tmp_path / "monthly", dirs_exist_ok=True)
+    expire_in(tmp_path / "monthly", archive)
+    with mounted(images[1], usb) as backups:
+        shutil.copytree(tmp_path / "daily", backups, dirs_exist_ok=True)
+        expire_in(backups, archive)
+        assert not (backups / "january").exists()
+    assert has_first_log(tmp_path)
 
 
 @known_bug("a copy that no command has seen")

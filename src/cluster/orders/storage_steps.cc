@@ -228,7 +228,15 @@ StepOutcome step_storage_addition(Database& database, const Order& order) {
     return {order.state,
             fmt::format("waiting until {} can write and the primary reaches it", order.node.name)};
   }
-  if (store->incoming_shards > 0) return {order.state, describe_shards(order.node, *store)};
+  // A shard makes one move at a time, so the newcomer may have to wait for those of others.
+  const std::vector<StoreStatus> stores = database.page_stores();
+  const auto is_moving = [](const StoreStatus& each) {
+    return each.incoming_shards + each.outgoing_shards > 0;
+  };
+  const bool lacks_its_share =
+      (store->shards + 1) * stores.size() < storage::copies_per_shard * storage::shard_count;
+  if (store->incoming_shards > 0 || (lacks_its_share && std::ranges::any_of(stores, is_moving)))
+    return {order.state, describe_shards(order.node, *store)};
   return {OrderState::done, fmt::format("holds {} of {} shards", store->shards, storage::shard_count)};
 }
 

@@ -526,16 +526,17 @@ void fill_access_methods(RowWriter& writer) {
 void fill_collations(RowWriter& writer) {
   // IMPORT FOREIGN SCHEMA copies a column's collation by name. Told "default", a PostgreSQL would take rows
   // that we have sorted by bytes to be in its own default order, and lose some of them in a merge join.
-  for (const int64_t oid : {default_collation, c_collation})
+  for (const int64_t oid : {default_collation, c_collation}) {
     writer.add({{"oid", oid},
                 {"collname", "C"},
                 {"collnamespace", pg_catalog_id},
                 {"collowner", oids::administrator},
                 {"collprovider", "c"},
                 {"collisdeterministic", true},
-                {"collencoding", -1},
-                {"collcollate", "C"},
-                {"collctype", "C"}});
+                {"collencoding", -1}});
+    // Tools write COLLATE for a column whose collation has a locale of its own.
+    if (oid == c_collation) writer.amend({{"collcollate", "C"}, {"collctype", "C"}});
+  }
 }
 
 }  // namespace spillway::sql::system

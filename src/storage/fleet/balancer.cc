@@ -105,8 +105,11 @@ bool Balancer::is_leaving(const Placement& placement, const StoreIdentity& store
   if (!log::includes(keepers_, store.address)) return true;  // It gets no more redo.
   if (!change_) return false;
   if (is_cancelling_change_) return store.address == change_->joining;
-  // Before the newcomer is there, the shards would go to other stores, only to move again.
-  return store.address == change_->leaving && placement.index_of(change_->joining).has_value();
+  // Before the newcomer is there, the shards would go to other stores, only to move again. But in a full
+  // placement it gets a place only when this one has gone.
+  const bool is_full = placement.stores.size() == max_stores &&
+                       std::ranges::none_of(placement.stores, &Placement::Store::is_vacant);
+  return store.address == change_->leaving && (is_full || placement.index_of(change_->joining).has_value());
 }
 
 bool Balancer::counts(const StoreReport& report) {

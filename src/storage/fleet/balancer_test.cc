@@ -390,6 +390,37 @@ TEST(Spreading, AKeeperLeavesTheLogOnlyAfterItsShardsHaveMovedAlsoAcrossAFailove
   });
 }
 
+TEST(Spreading, AKeeperIsReplacedAmongAsManyNodesAsThereMayBe) {
+  with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
+    ASSERT_OK(fleet.write(200));
+    for (size_t stores = SimulatedFleet::keeper_count; stores < max_stores; ++stores) fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(max_stores));
+    const size_t joining = fleet.add_keeper();
+    ASSERT_TRUE(fleet.write_until([&] {
+      return fleet.balancer().replace_keeper(fleet.address(0), fleet.address(joining), io::now()).ok();
+    }));
+    ASSERT_TRUE(fleet.write_until([&] { return shards_on(fleet, joining) > 0; }));
+    EXPECT_OK(fleet.check_all_pages());
+  });
+}
+
+TEST(Spreading, ManyStoresFollowTheLogThroughThePrimaryWhileTheyAreCutOffFromTheKeepers) {
+  with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
+    constexpr size_t nodes = 33;
+    ASSERT_OK(fleet.write(200));
+    for (size_t node = SimulatedFleet::keeper_count; node < nodes; ++node) fleet.add_store();
+    ASSERT_TRUE(fleet.settle_on(nodes));
+    for (size_t node = SimulatedFleet::keeper_count; node < nodes; ++node) {
+      for (const io::Address& keeper : fleet.keepers())
+        simulation.network().cut(fleet.address(node).host, keeper.host);
+    }
+    ASSERT_OK(fleet.write(200));
+    pass(40s);
+    for (const StoreStatus& store : fleet.balancer().stores())
+      EXPECT_GE(store.applied, fleet.model().end()) << store.identity.address.host;
+  });
+}
+
 TEST(Spreading, ALearnerIsSentAwayOnlyAfterItsShardsHaveMovedBack) {
   with_fleet([](io::Simulation&, SimulatedFleet& fleet) {
     spread_over_six(fleet);

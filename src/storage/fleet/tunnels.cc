@@ -1,5 +1,7 @@
 #include "storage/fleet/tunnels.h"
 
+#include <algorithm>
+
 #include "io/channel/handshake.h"
 #include "io/detour.h"
 
@@ -9,7 +11,9 @@ namespace {
 constexpr io::Duration tunnel_connect_limit = std::chrono::seconds(2);
 constexpr io::Duration pause_before_next_offer = std::chrono::seconds(1);
 constexpr io::Duration tunnel_life = std::chrono::minutes(1);
-constexpr size_t most_tunnels = 64;
+constexpr size_t tunnels_for_any_cluster = 64;
+// A store that is cut off from all others reports to each keeper, follows the log, and copies shards.
+constexpr size_t tunnels_for_each_node = 8;
 constexpr size_t tunnel_buffer_bytes = 32 * KiB;
 
 void copy_stream(io::Socket& from, io::Socket& to, io::Deadline end) {
@@ -44,7 +48,7 @@ void Tunnels::stay_at_hand_for(const io::Address& node) {
     const io::Instant offered = io::now();
     const Result<io::Address> destination = idle.ok() ? io::Detour::read_destination(**idle) : idle.status();
     if (!destination.ok() || io::is_cancelled() || !nodes_.contains(*destination) ||
-        open_.size() >= most_tunnels) {
+        open_.size() >= std::max(tunnels_for_any_cluster, tunnels_for_each_node * nodes_.size())) {
       if (idle.ok()) idle->reset();
       io::sleep_until(offered + pause_before_next_offer).ignore();
       continue;

@@ -194,3 +194,5 @@ SELECT pg_identify_object('pg_namespace'::regclass, oid, 0)::text FROM pg_namesp
 SELECT pg_identify_object(c::regclass, o, 0)::text FROM unnest('{pg_class,pg_type,pg_attrdef,pg_constraint,pg_rewrite,pg_namespace}'::text[]) c, unnest('{0,4000000000,NULL}'::oid[]) o
 SELECT pg_identify_object('pg_type'::regclass, 23, 0) -- 0A000
 SELECT pg_identify_object('pg_proc'::regclass, 1, 0) -- 0A000
+CREATE TABLE collated (name varchar(9), memo text, n int)
+SELECT attname, (SELECT collcollate FROM pg_collation WHERE oid = attcollation) FROM pg_attribute WHERE attrelid = 'collated'::regclass AND attnum > 0
