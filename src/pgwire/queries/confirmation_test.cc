@@ -309,7 +309,7 @@ TEST(Confirmation, AStatementThatARefusalBringsBackRunsAsItWasPrepared) {
       return client.replies();
     };
     answer(parse_message("sum", "SELECT id + $1 FROM t") + parse_message("all", "TABLE t"));
-    EXPECT_EQ(refused(server, client, query_message("DEALLOCATE ALL")), "E(ERROR 53000) Z(I)");
+    EXPECT_EQ(refused(server, client, query_message("DEALLOCATE ALL; TABLE t")), "E(ERROR 53000) Z(I)");
     client.query("ALTER TABLE t ADD m int");
     EXPECT_EQ(answer(parse_message("sum", "SELECT 1")), "E(ERROR 42P05) Z(I)");
     EXPECT_EQ(answer(bind_message("", "sum", {"4"}) + execute_message()), "2 D(5) C(SELECT 1) Z(I)");
@@ -454,14 +454,15 @@ TEST(Confirmation, NoSavepointSurvivesRepliesThatWereDropped) {
     client.query("BEGIN; SAVEPOINT s");
     EXPECT_EQ(refused(server, client, query_message("UPDATE t SET n = n - 10; RELEASE s; SAVEPOINT s")),
               "E(ERROR 53000) Z(E)");
-    EXPECT_EQ(client.query("ROLLBACK TO s"), "E(ERROR 3B001) Z(E)");
+    EXPECT_EQ(client.query("ROLLBACK TO s"), "E(ERROR 53000) Z(E)");
     EXPECT_EQ(client.query("COMMIT"), "E(ERROR 53000) Z(I)");
     EXPECT_EQ(client.query("SELECT n FROM t"), "T D(0) C(SELECT 1) Z(I)");
   });
 }
 
 TEST(Confirmation, ACommitFailsAloudIfARefusalHasTakenItsSavepoints) {
-  for (const std::string_view step : {"SELECT 1", "SELECT 1 / 0", "RELEASE s", "ROLLBACK TO s"}) {
+  for (const std::string_view step :
+       {"SELECT 1", "SELECT 1 / 0", "RELEASE s; TABLE t", "ROLLBACK TO s; TABLE t"}) {
     for (const auto& [end, reply] : {std::pair{"COMMIT", "E(ERROR 53000) Z(I)"},
                                      {"COMMIT AND CHAIN", "E(ERROR 53000) Z(I)"},
                                      {"ROLLBACK", "C(ROLLBACK) Z(I)"}}) {
@@ -500,7 +501,7 @@ TEST(Confirmation, APortalDoesNotGoOnBehindRowsThatWereDropped) {
       EXPECT_EQ(refused(server, client, execute_message("p", 2) + frame('S')), "E(ERROR 53000) Z(E)");
       client.query("ROLLBACK TO s");
       client.send(execute_message("p", 1) + frame('S'));
-      EXPECT_EQ(client.replies(), "E(ERROR 34000) Z(E)");
+      EXPECT_EQ(client.replies(), "E(ERROR 53000) Z(E)");
     });
   }
 }

@@ -5,6 +5,8 @@
 #include "io/tasks/priority.h"
 #include "pgwire/wire/conversion.h"
 #include "pgwire/wire/failures.h"
+#include "sql/executor/statement_kind.h"
+#include "sql/executor/transaction_loss.h"
 #include "sql/types/memory_charge.h"
 
 namespace spillway::pgwire {
@@ -15,6 +17,12 @@ constexpr int32_t steps_of_a_message = 5;
 // asyncpg prepares a statement without a Sync, and may run it hours later. Its tables must not stay locked
 // until then, nor now() stand still.
 constexpr std::chrono::milliseconds patience_after_parse = std::chrono::seconds(1);
+
+// Only then is its text read, which is seldom in the processor's cache.
+static bool is_housekeeping(const sql::Statement& statement) {
+  return dependency_of_planning(statement) == sql::Dependency::none &&
+         sql::kind_of_statement(statement.text()) == sql::StatementKind::housekeeping;
+}
 
 Connection::Connection(Transport& transport, AcknowledgementQueue& acknowledgements, sql::Engine& engine,
                        sql::Settings settings, CancelKey key)
@@ -29,12 +37,21 @@ Connection::Connection(Transport& transport, AcknowledgementQueue& acknowledgeme
   responder_.attach(session_, prepared_);
 }
 
+void Connection::skip_to_sync(sql::Failure failed, const auto&... step) {
+  skipping_to_sync_ = true;
+  if (!skipped_ && sql::is_imposed(*failed))
+    skipped_ = std::make_unique<SkippedMessages>(session_, prepared_);
+  if (skipped_) (skipped_->note(step), ...);
+  responder_.send_error(std::move(failed));
+  transport_.note_progress();
+}
+
 void Connection::greet() {
   if (!resumed_) responder_.reply(sql::Dependency::log).cancel_key(key_);
   if (!resumed_ || resumed_->owes_ready) responder_.send_ready();
   skipping_to_sync_ = resumed_ && resumed_->skips_to_sync;
-  if (resumed_ && resumed_->has_lost_transaction)
-    skip_to_sync(std::make_unique<sql::SqlError>(sql::lost_transaction_error()));
+  if (skipping_to_sync_)
+    skipped_ = std::make_unique<SkippedMessages>(session_, prepared_);  // Why is not known.
   transport_.note_progress();
 }
 
@@ -59,7 +76,13 @@ bool Connection::serve_request() {
     }
     has_left_ = message->type == 'X';
     if (has_left_) return false;
+    if (is_exposed_to_refusal() && begins_housekeeping(*message)) send_answers();
+    if (has_ended()) return false;
     const bool has_ended_request = handle(*message);
+    if (responder_.has_received()) [[unlikely]] {
+      responder_.forget_arrival();
+      prefetcher_.note_arrival();
+    }
     // A pipeline may be long, and many of its messages pass no other point.
     io::preemption_point(steps_of_a_message).ignore();
     if (has_ended_request) return true;
@@ -166,10 +189,9 @@ bool Connection::run_pipeline() {
     if (unread.starts_with('P')) prefetcher_.keep_ahead(unread);
     return false;
   }
-  sql::Failure failed;
   if (const QueuedRecord::Loan record = std::move(record_)) {
     if (record->request.is_submitted()) session_.finish_fetch(record->request);
-    failed = run_records(record->runner);
+    run_records(record->runner);
   } else {
     const Bytes fetched = prefetcher_.fetched_part_of(unread);
     PipelineRunner runner(prepared_, fetched.empty() ? unread : fetched, lookahead());
@@ -179,22 +201,42 @@ bool Connection::run_pipeline() {
       prefetcher_.note_fetch(unread, runner.bytes());
       runner.fetch(session_);
     }
-    failed = run_records(runner);
-  }
-  if (failed) [[unlikely]] {
-    skip_to_sync(std::move(failed));
+    run_records(runner);
   }
   return true;
 }
 
-sql::Failure Connection::run_records(PipelineRunner& runner) {
+void Connection::run_records(PipelineRunner& runner) {
   while (runner.has_next() && !has_ended() && settings_.client_encoding() == nullptr) {
+    if (is_exposed_to_refusal() && is_housekeeping(runner.next_statement())) [[unlikely]] {
+      send_answers();
+      continue;
+    }
     is_amid_request_ = true;
-    if (sql::Failure failed = runner.run_next(session_, responder_, transport_.inbox())) return failed;
+    if (sql::Failure failed = runner.run_next(session_, responder_, transport_.inbox())) [[unlikely]] {
+      return skip_to_sync(std::move(failed), runner.last_statement());
+    }
     if (runner.is_at_sync() && !has_ended()) handle(*transport_.inbox().take());
   }
   if (runner.has_come_to_torn_request()) transport_.inbox().await_more();
-  return nullptr;
+}
+
+// A refusal of earlier requests would undo a SET or a DEALLOCATE that ran now, and the driver would hide the error.
+// So those wait for the earlier answers. Within a block they need not, since its work has failed before them.
+bool Connection::is_exposed_to_refusal() const {
+  return !is_amid_request_ && responder_.deferred().may_be_refused() && !session_.is_in_transaction();
+}
+
+bool Connection::begins_housekeeping(const Message& message) const {
+  const Bytes after_name =
+      message.body.substr(std::min(message.body.find('\0'), message.body.size() - 1) + 1);
+  if (message.type == 'B') {
+    const auto* statement = prepared_.statement(after_name.substr(0, after_name.find('\0')));
+    return statement != nullptr && is_housekeeping(**statement);
+  }
+  if (message.type != 'P' && message.type != 'Q') return message.type == 'C';
+  const Bytes text = message.type == 'P' ? after_name : message.body;
+  return sql::kind_of_statement(text.substr(0, text.find('\0'))) == sql::StatementKind::housekeeping;
 }
 
 // Pages that are fetched too early leave the cache again before they are used.
@@ -210,6 +252,7 @@ size_t Connection::lookahead() const {
 bool Connection::handle(const Message& message) {
   if (message.type == 'S') {
     skipping_to_sync_ = false;
+    skipped_.reset();
     if (sql::Failure failed = session_.sync()) {
       responder_.send_commit_error(std::move(failed));
       note_error_of_request();
@@ -217,6 +260,7 @@ bool Connection::handle(const Message& message) {
     finish_request(nullptr);
     return true;
   }
+  if (skipped_) skipped_->note(message);
   if (skipping_to_sync_) return false;
 
   const bool is_simple = message.type == 'Q' || message.type == 'F';
@@ -225,20 +269,15 @@ bool Connection::handle(const Message& message) {
   sql::Failure failed = is_simple ? responder_.flush() : step_of_extended_query(message);
   if (!failed && responder_.is_full()) failed = responder_.flush();
   if (failed) [[unlikely]] {
-    skip_to_sync(std::move(failed));
+    // A COPY has read on, over the bytes of its message.
+    responder_.has_received() ? skip_to_sync(std::move(failed)) : skip_to_sync(std::move(failed), message);
     return false;
   }
   if (!is_simple) transport_.note_progress();
-  if (message.type == 'Q') simple_query(message.body);
+  if (message.type == 'Q') finish_request(simple_query(message.body));
   if (message.type == 'F')
     finish_request(failure(sqlstate::feature_not_supported, "the function call protocol is not supported"));
   return is_simple;
-}
-
-void Connection::skip_to_sync(sql::Failure failed) {
-  skipping_to_sync_ = true;
-  responder_.send_error(std::move(failed));
-  transport_.note_progress();
 }
 
 sql::Failure Connection::step_of_extended_query(const Message& message) {
@@ -267,24 +306,31 @@ sql::Failure Connection::step_of_extended_query(const Message& message) {
   }
 }
 
-void Connection::simple_query(Bytes body) {
+sql::Failure Connection::simple_query(Bytes body) {
   TextRequest request;
-  if (!request.decode(body)) return finish_request(malformed("Query"));
+  if (!request.decode(body)) return malformed("Query");
   prepared_.close_statement("");
   prepared_.close_portal("");
+  // SM1 in skipped_messages.h.
+  const auto keep_block = [this](std::string_view text, sql::Failure failed) {
+    if (failed && sql::is_imposed(*failed) && sql::leaves_block_open(text) == true)
+      session_.open_failed_block();
+    return failed;
+  };
   if (request.text.size() > idle_query_capacity &&
       !has_memory_for(request.text.size(), MemoryNeed::refusable)) {
-    return finish_request(std::make_unique<sql::SqlError>(sql::out_of_memory_error()));
+    return keep_block(request.text, std::make_unique<sql::SqlError>(sql::out_of_memory_error()));
   }
   std::string converted;
   if (const sql::Encoding* encoding = settings_.client_encoding()) [[unlikely]] {
     if (sql::Failure failed = convert_text(*encoding, request.text, converted))
-      return finish_request(std::move(failed));
+      return keep_block(request.text, std::move(failed));
   }
   // A COPY among its statements reads on, over the bytes of this message.
   query_text_.assign(request.text);
-  finish_request(session_.query(query_text_));
+  sql::Failure failed = keep_block(query_text_, session_.query(query_text_));
   if (query_text_.capacity() > idle_query_capacity) std::string().swap(query_text_);
+  return failed;
 }
 
 // The error may have left already, while the ReadyForQuery will wait behind other answers.

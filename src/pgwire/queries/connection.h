@@ -10,6 +10,7 @@
 #include "pgwire/queries/prepared.h"
 #include "pgwire/queries/queued_record.h"
 #include "pgwire/queries/responder.h"
+#include "pgwire/queries/skipped_messages.h"
 #include "pgwire/wire/transport.h"
 #include "sql/session/session.h"
 #include "sql/settings/settings.h"
@@ -35,8 +36,7 @@ class Connection {
   struct Resumed {
     bool skips_to_sync = false;
     bool owes_ready = false;
-    bool has_lost_transaction = false;  // An implicit one.
-    bool is_cancelled = false;          // Its next request.
+    bool is_cancelled = false;  // Its next request.
   };
   void resume(Resumed how) { resumed_ = how; }
 
@@ -74,13 +74,16 @@ class Connection {
   static constexpr size_t idle_query_capacity = 4 * KiB;
 
   bool run_pipeline();
-  sql::Failure run_records(PipelineRunner& runner);
+  void run_records(PipelineRunner& runner);
+  bool is_exposed_to_refusal() const;
+  bool begins_housekeeping(const Message& message) const;
   size_t lookahead() const;
   // True if the message has ended a request.
   bool handle(const Message& message);
-  void skip_to_sync(sql::Failure failed);
+  // `step` is the message or the statement that has failed, if one has.
+  void skip_to_sync(sql::Failure failed, const auto&... step);
   sql::Failure step_of_extended_query(const Message& message);
-  void simple_query(Bytes body);
+  sql::Failure simple_query(Bytes body);
   void note_error_of_request();
   void finish_request(sql::Failure failed);
   void await_client();
@@ -99,6 +102,7 @@ class Connection {
   bool skipping_to_sync_ = false;
   bool owes_ready_ = false;
   bool has_left_ = false;
+  std::unique_ptr<SkippedMessages> skipped_;  // Only while it skips for a failure that came from outside.
   std::optional<Resumed> resumed_;
   std::string query_text_;
 };

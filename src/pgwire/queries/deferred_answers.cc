@@ -46,6 +46,13 @@ bool DeferredAnswers::is_full() const {
           MemoryAccount::bytes_of_process() > static_cast<size_t>(MemoryNeed::spillable));
 }
 
+bool DeferredAnswers::may_be_refused() const {
+  for (size_t count = requests_.size(); count > 0; --count) {
+    if (const auto& receipt = requests_[count - 1].answer.receipt) return !receipt->has_commit();
+  }
+  return false;
+}
+
 LogPosition DeferredAnswers::awaited_position() const {
   for (size_t count = requests_.size(); count > 0; --count) {
     if (const auto& receipt = requests_[count - 1].answer.receipt) return LogPosition{raw(receipt->seen)};
@@ -93,19 +100,25 @@ DeferredAnswers::Losses DeferredAnswers::refuse_all(const sql::SqlError& refusal
   Losses losses;
   Replies answers;
   Bytes rest = replies_.bytes();
-  bool has_told_block = false;
+  bool has_failed_block = false;
+  bool has_told_block = false;  // Its error has gone to a statement that does work.
   for (const Request& request : requests_) {
     const Bytes own = rest.substr(0, request.bytes);
     rest.remove_prefix(own.size());
-    const bool is_refused = request.answer.receipt || request.answer.profile;  // DA3.
+    const auto status = static_cast<sql::TransactionStatus>(own.back());
+    const bool is_in_block = status != sql::TransactionStatus::idle;
+    const Bytes before_ready = own.substr(0, own.size() - Replies::ready_for_query_bytes);
+    // DA3. But behind the error of its block, a ROLLBACK TO must not seem to have succeeded.
+    const bool is_refused = request.answer.receipt || request.answer.profile ||
+                            (has_failed_block && is_in_block && !before_ready.empty());
     if (is_refused) {
       answers.report(Severity::error, refusal, encoding);
     } else {
-      answers.append(own.substr(0, own.size() - Replies::ready_for_query_bytes));
+      answers.append(before_ready);
     }
-    const bool is_in_block = own.back() != static_cast<char>(sql::TransactionStatus::idle);
-    answers.ready_for_query(is_in_block ? sql::TransactionStatus::failed : sql::TransactionStatus::idle);
-    has_told_block = is_in_block && (has_told_block || is_refused);
+    has_failed_block = is_in_block && (has_failed_block || is_refused);
+    has_told_block = is_in_block && (has_told_block || request.answer.receipt);
+    answers.ready_for_query(has_failed_block ? sql::TransactionStatus::failed : status);
     losses.block = is_in_block && !has_told_block;
     losses.settings |= request.reports_settings;
   }

@@ -2,9 +2,10 @@
 // the connection can run on (N9, journal/no-wait-at-a-sync.md). Its own task and the AcknowledgementQueue use it.
 //   DA1. Answers leave in their order, each once its session has confirmed it, and before any later reply.
 //   DA2. If one is refused, so are all that are unanswered, since they have run on top of it. Each still gets
-//        its ReadyForQuery. A transaction block among them is failed, not ended, or its remaining statements
+//        its ReadyForQuery. A transaction block among them is lost, not ended, or its remaining statements
 //        would each commit alone.
 //   DA3. What depends on nothing keeps its replies even then. Drivers take a BEGIN or a lone Sync for granted.
+//        A block looks sound until one of its requests has had the error (TL1 in transaction_loss.h).
 //   DA4. The connection stops to wait once they are many, large or old. That bounds its memory (M1), and how
 //        many commits an outage leaves in doubt.
 #pragma once
@@ -41,6 +42,8 @@ class DeferredAnswers {
   bool empty() const { return requests_.empty(); }
   bool has_backlog() const { return transport_.has_backlog(); }
   bool is_full() const;  // DA4.
+  // Whether a refusal could take back a request that ran now, and leave the connection open.
+  bool may_be_refused() const;
   // How far the log must be durable for all of them, and for the first.
   LogPosition awaited_position() const;
   LogPosition first_awaited_position() const;

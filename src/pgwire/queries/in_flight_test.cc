@@ -63,16 +63,16 @@ TEST(InFlight, LaterRequestsRunWhileEarlierOnesWaitForTheLog) {
     scene.pause();
     client.send(insert(2) + insert(2) + queries({"BEGIN", "INSERT INTO t VALUES (3, 0)", "COMMIT"}));
     EXPECT_EQ(client.replies(a_moment), "silence");
-    client.send(queries({"SELECT count(*) FROM t", "SET application_name = till"}));
+    client.send(queries({"SELECT count(*) FROM t", "SELECT set_config('application_name', 'till', false)"}));
     EXPECT_EQ(client.replies(a_moment), "silence");
-    EXPECT_EQ(scene.other.query("SELECT state FROM pg_stat_activity WHERE query LIKE 'SET%'"),
+    EXPECT_EQ(scene.other.query("SELECT state FROM pg_stat_activity WHERE query LIKE 'SELECT set%'"),
               "T D(active) C(SELECT 1) Z(I)");
     scene.resume();
     EXPECT_THAT(answers(client, 7, a_moment),
                 ElementsAre("1 2 C(INSERT 0 1) Z(I)", "1 2 E(ERROR 23505) Z(I)", "C(BEGIN) Z(T)",
                             "C(INSERT 0 1) Z(T)", "C(COMMIT) Z(I)", "T D(3) C(SELECT 1) Z(I)",
-                            "C(SET) S(application_name) Z(I)"));
-    EXPECT_EQ(scene.other.query("SELECT state FROM pg_stat_activity WHERE query LIKE 'SET%'"),
+                            "T D(till) C(SELECT 1) S(application_name) Z(I)"));
+    EXPECT_EQ(scene.other.query("SELECT state FROM pg_stat_activity WHERE query LIKE 'SELECT set%'"),
               "T D(idle) C(SELECT 1) Z(I)");
   });
 }
@@ -170,13 +170,14 @@ TEST(InFlight, TheSessionGoesBackToWhatTheLastAnswerLeft) {
     scene.stall_behind_another_commit();
     const auto change = [](int n) {
       return parse_message(fmt::format("s{}", n), "SELECT 1") + sync_message +
-             query_message(fmt::format("SET lock_timeout = '{0}min'; PREPARE p{0} AS SELECT {0}; "
+             query_message(fmt::format("PREPARE p{0} AS SELECT {0}; SET lock_timeout = '{0}min'; "
                                        "SELECT pg_advisory_lock({0})",
                                        n));
     };
-    client.send(change(1) + query_message(stalled_read) + change(2) + query_message("DEALLOCATE ALL"));
+    client.send(change(1) + query_message(stalled_read) + change(2) +
+                query_message("SELECT 1; DEALLOCATE ALL"));
     const std::vector<std::string> found = answers(client, 6);
-    EXPECT_THAT(std::span(found).first(2), ElementsAre("1 Z(I)", "C(SET) C(PREPARE) T D() C(SELECT 1) Z(I)"));
+    EXPECT_THAT(std::span(found).first(2), ElementsAre("1 Z(I)", "C(PREPARE) C(SET) T D() C(SELECT 1) Z(I)"));
     EXPECT_THAT(std::span(found).subspan(2), testing::Each("E(ERROR 53000) Z(I)"));
     scene.resume();
     scene.other.replies();
@@ -195,11 +196,11 @@ TEST(InFlight, ABlockThatARefusalHasMetStaysFailed) {
   with_table([](Scene& scene, TestClient& client) {
     scene.stall_behind_another_commit();
     client.send(queries({stalled_read, "BEGIN", "INSERT INTO t VALUES (2)", "SAVEPOINT s"}));
-    EXPECT_THAT(answers(client, 4), ElementsAre("E(ERROR 53000) Z(I)", "C(BEGIN) Z(E)", "E(ERROR 53000) Z(E)",
-                                                "C(SAVEPOINT) Z(E)"));
+    EXPECT_THAT(answers(client, 4), ElementsAre("E(ERROR 53000) Z(I)", "C(BEGIN) Z(T)", "E(ERROR 53000) Z(E)",
+                                                "E(ERROR 53000) Z(E)"));
     scene.resume();
     client.send(queries({"INSERT INTO t VALUES (3)", "ROLLBACK TO s", "COMMIT", "SELECT count(*) FROM t"}));
-    EXPECT_THAT(answers(client, 4), ElementsAre("E(ERROR 25P02) Z(E)", "E(ERROR 3B001) Z(E)",
+    EXPECT_THAT(answers(client, 4), ElementsAre("E(ERROR 25P02) Z(E)", "E(ERROR 53000) Z(E)",
                                                 "E(ERROR 53000) Z(I)", "T D(1) C(SELECT 1) Z(I)"));
   });
 }
@@ -208,7 +209,7 @@ TEST(InFlight, ABlockThatHasOnlyBegunHearsOfTheRefusalAtItsFirstStatement) {
   with_table([](Scene& scene, TestClient& client) {
     scene.stall_behind_another_commit();
     client.send(queries({stalled_read, "BEGIN"}));
-    EXPECT_THAT(answers(client, 2), ElementsAre("E(ERROR 53000) Z(I)", "C(BEGIN) Z(E)"));
+    EXPECT_THAT(answers(client, 2), ElementsAre("E(ERROR 53000) Z(I)", "C(BEGIN) Z(T)"));
     scene.resume();
     client.send(queries({"INSERT INTO t VALUES (2)", "SELECT 1", "ROLLBACK"}));
     EXPECT_THAT(answers(client, 3),
@@ -255,6 +256,24 @@ TEST(InFlight, AClientThatSaysGoodbyeOrIsTerminatedStillHearsOfEachCommit) {
                   ElementsAre("1 2 C(INSERT 0 1) Z(I)", "1 2 C(INSERT 0 1) Z(I)", farewell));
     });
   }
+}
+
+// X2. Its session is stuck in the Flush, since the client does not read.
+TEST(InFlight, ATerminatedSessionDoesNotCommitAtItsSync) {
+  with_table([](Scene& scene, TestClient& client) {
+    const auto rows = [&] { return scene.other.query("SELECT count(*) FROM t"); };
+    for (int id = 2; id < 100; ++id) {
+      client.send(run_message(fmt::format("INSERT INTO t VALUES ({}) RETURNING repeat('x', 30000)", id)) +
+                  frame('H') + sync_message);
+    }
+    ASSERT_OK(io::sleep_for(1s));
+    const std::string before = rows();
+    EXPECT_EQ(scene.other.query(
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'"),
+              "T D(t) C(SELECT 1) Z(I)");
+    client.drain();
+    EXPECT_EQ(rows(), before);
+  });
 }
 
 // M1. It also limits how many commits an outage can leave in doubt.

@@ -40,6 +40,8 @@ class PipelineRunner {
   // Runs the statements of the next request, and takes their messages from the inbox. After a failure the
   // caller skips to the next Sync.
   [[nodiscard]] sql::Failure run_next(sql::Session& session, Responder& responder, Inbox& inbox);
+  const sql::Statement& next_statement() const { return *steps_[next_].statement; }
+  const sql::Statement& last_statement() const { return *steps_[next_ - 1].statement; }
   // Whether that was a whole record. The inbox's next message is then its Sync.
   bool is_at_sync() const { return pipeline_.ends_request(next_ - 1); }
   bool has_come_to_torn_request() const { return is_torn_ && next_ == steps_.size(); }  // PR5.

@@ -122,6 +122,14 @@ void Prepared::note_refusal() {
   note_replies_sent(mark());
 }
 
+void Prepared::for_each_unsettled(
+    absl::FunctionRef<void(std::string_view, const sql::Statement&)> visit) const {
+  for (const Closing& closing : closings_) {
+    if (const auto found = statements_.find(closing.name); found != statements_.end())
+      visit(closing.name, *found->second);
+  }
+}
+
 BoundPortal* Prepared::portal(std::string_view name) {
   BoundPortal* portal = unnamed_portal_.get();
   if (!name.empty()) {

@@ -65,6 +65,8 @@ class Prepared {
   // and some forget it. So the latest of these stay, but give way to another of the same name.
   // One that has replaced a statement which the client knew goes, or it would run in that one's place.
   void note_refusal();
+  // The statements that it might remove.
+  void for_each_unsettled(absl::FunctionRef<void(std::string_view, const sql::Statement&)> visit) const;
 
   // Null unless it was bound.
   BoundPortal* portal(std::string_view name);

@@ -59,9 +59,34 @@ TEST(QueueTimeout, BeginSucceedsAndTheStatementAfterItIsRefused) {
 
 TEST(QueueTimeout, NoSavepointSavesARefusedTransaction) {
   behind_a_crowd([](TestServer&, TestClient& late) {
-    EXPECT_EQ(late.query("BEGIN; SAVEPOINT s"), "C(BEGIN) E(ERROR 53000) Z(E)");
-    EXPECT_THAT(late.query("ROLLBACK TO s"), testing::EndsWith("Z(E)"));
-    EXPECT_EQ(late.query("COMMIT"), "C(ROLLBACK) Z(I)");
+    EXPECT_EQ(late.query("BEGIN; SAVEPOINT s"), "C(BEGIN) C(SAVEPOINT) Z(T)");
+    EXPECT_EQ(late.query(insert), "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(late.query("ROLLBACK TO s"), "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(late.query("COMMIT"), "E(ERROR 53000) Z(I)");
+  });
+}
+
+TEST(QueueTimeout, ARefusalTakesNoBeginAway) {
+  for (const std::string& first :
+       {query_message("SELECT 1; BEGIN"), run_message("SELECT 1") + run_message("BEGIN") + frame('S')}) {
+    behind_a_crowd([&](TestServer&, TestClient& late) {
+      late.send(first);
+      EXPECT_EQ(late.replies(), "E(ERROR 53000) Z(E)");
+      EXPECT_EQ(late.query(insert), "E(ERROR 25P02) Z(E)");
+      EXPECT_EQ(late.query("ROLLBACK"), "C(ROLLBACK) Z(I)");
+    });
+  }
+}
+
+TEST(QueueTimeout, NorDoesACancelRequestThatComesDuringTheWait) {
+  behind_a_crowd([](TestServer& server, TestClient& late) {
+    late.query("SET queue_timeout = 0");
+    server.network->set_short_reads(false);
+    late.send(run_message("BEGIN") + frame('S') + query_message(insert) + query_message("ROLLBACK"));
+    server.connect().send(late.cancel_packet());
+    EXPECT_EQ(late.replies(), "1 2 C(BEGIN) Z(T)");
+    late.replies();
+    EXPECT_EQ(late.replies(), "C(ROLLBACK) Z(I)");
   });
 }
 

@@ -79,7 +79,7 @@ sql::Failure Responder::confirm_deferred() {
   } else {
     const DeferredAnswers::Losses losses = deferred_.refuse_all(*refusal_, client_encoding());
     if (losses.settings) forget_reported_settings();
-    untold_refusal_ = losses.block ? std::make_unique<sql::SqlError>(*refusal_) : nullptr;
+    is_block_untold_ = losses.block;
   }
   return drop_replies();
 }
@@ -109,19 +109,16 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
     end(std::move(error));
     return nullptr;
   }
-  if (session_->has_unanswered_reset() &&
-      (refusal_ || is_refusal(*error) || error->state == sqlstate::query_canceled)) {
+  if (session_->must_not_survive(*error)) {
     end(refusal_ ? std::make_unique<sql::SqlError>(*refusal_) : std::move(error));  // O5.
     return nullptr;
   }
-  if (sql::Failure untold = std::move(untold_refusal_);
-      untold && error->state == sqlstate::in_failed_sql_transaction)
-    error = std::move(untold);
   const Dependency dependency = refusal_ ? Dependency::none : dependency_of(*error);
   if (refusal_) {
     CHECK(replies_.bytes().empty());  // O4.
-    error = std::move(refusal_);
+    error = std::make_unique<sql::SqlError>(*refusal_);
     disown();
+    session_->fail();
   } else {
     session_->fail_with(*error);
   }
@@ -134,8 +131,9 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
 
 // O2.
 void Responder::disown() {
-  refusal_.reset();
-  session_->disown_unconfirmed();
+  const sql::Failure refusal = std::move(refusal_);
+  session_->disown_unconfirmed(*refusal);
+  if (!std::exchange(is_block_untold_, false)) session_->fail_with(*refusal);
   prepared_->note_refusal();
   session_->profiles().note_answer();
 }
@@ -165,7 +163,6 @@ void Responder::send_ready() {
 }
 
 void Responder::end_request() {
-  if (untold_refusal_ && session_->status() != sql::TransactionStatus::failed) untold_refusal_.reset();
   const bool awaits_client = transport_.inbox().unread().empty();
   const bool is_alone = awaits_client && deferred_.empty() && !session_->has_unconfirmed_commit();
   if (is_alone || refusal_ || !session_->can_defer_answer() || session_->may_have_notifications())
@@ -308,7 +305,10 @@ void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
   const std::string least = settings_.show("client_min_messages");
   if (!is_info && (least == "error" || (least == "warning" && !is_warning))) return;
   const Severity severity = is_info ? Severity::info : is_warning ? Severity::warning : Severity::notice;
-  reply(Dependency::log).report(severity, notice, settings_.client_encoding());
+  // A BEGIN within a block, or a ROLLBACK outside one, must not become refusable by its warning.
+  const bool is_about_block = !notice.raised_code && notice.state.code.starts_with("25");
+  reply(is_about_block ? Dependency::none : Dependency::log)
+      .report(severity, notice, settings_.client_encoding());
   if (is_full()) flush_or_throw();  // A function may raise any number.
 }
 
@@ -332,6 +332,7 @@ void Responder::begin_copy_in(size_t columns, bool binary) {
 void Responder::await_copy_data(io::Duration patience) {
   session_->activity().show_wait(sql::WaitEvent::client_read);
   const Status received = transport_.receive(io::after(patience));
+  has_received_ = true;
   session_->activity().show_wait(sql::WaitEvent::none);
   if (session_->activity().is_terminated()) throw session_->activity().termination_error();
   if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));

@@ -10,8 +10,8 @@
 //       be stored. So the refusal takes the place of the last statement's completion, or ends the connection.
 //   O4. A refusal stands until the session has disowned what was dropped. Until then every confirm() gives it
 //       again, and it takes the place of any other error. No state lets a reply pass unconfirmed.
-//   O5. A DISCARD ALL that is refused or stopped ends the connection. PgBouncer would ignore an error, and
-//       give the former client's search path and temporary tables to the next.
+//   O5. An error that a driver or a pool might hide, and so mislead its application, ends the connection. The
+//       session knows which (Session::must_not_survive).
 //   O6. The replies to a finished request may wait in DeferredAnswers. If those are refused, so is the request
 //       that is running. If any of them has committed, the connection ends instead.
 #pragma once
@@ -104,6 +104,9 @@ class Responder final : public sql::Client {
   bool exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) override;
 
   const sql::Encoding* client_encoding() const { return settings_.client_encoding(); }
+  // Whether a statement has read from the client, as COPY does.
+  bool has_received() const { return has_received_; }
+  void forget_arrival() { has_received_ = false; }
   bool is_full() const { return replies_.bytes().size() >= flush_bytes; }
 
  private:
@@ -138,8 +141,8 @@ class Responder final : public sql::Client {
   std::vector<sql::Type> row_types_;
   const Formats* row_formats_ = nullptr;
 
-  sql::Failure refusal_;         // O4.
-  sql::Failure untold_refusal_;  // It has failed the open block, and takes the place of the first 25P02.
+  sql::Failure refusal_;          // O4.
+  bool is_block_untold_ = false;  // No request of the open block has had that refusal for its answer.
   // These are about the replies that have not been sent.
   sql::Dependency dependency_ = sql::Dependency::none;
   std::optional<ByteRange> last_completion_;
@@ -149,6 +152,7 @@ class Responder final : public sql::Client {
   std::vector<std::optional<std::string>> reported_values_;
   bool is_amid_message_ = false;  // So the client would take anything else for the rest of that.
   bool has_client_ended_stream_ = false;
+  bool has_received_ = false;
 };
 
 }  // namespace spillway::pgwire

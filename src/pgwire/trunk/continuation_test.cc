@@ -210,7 +210,7 @@ TEST(Continuation, AChainKeepsItsModesThroughALostBlock) {
     ask(client, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t (n) VALUES (1)");
     scene.send_unheard(query_message("COMMIT AND CHAIN"));
     scene.gateway.fail_over();
-    EXPECT_EQ(next_answer(client), "C(COMMIT) Z(E)");
+    EXPECT_EQ(next_answer(client), "C(COMMIT) Z(T)");
     EXPECT_EQ(scene.rows(), "1");
     EXPECT_EQ(retry_and_tell_modes(), "t,off");
 

@@ -67,10 +67,12 @@ sql::Failure Recorder::restore(const Continuation& continuation) {
             session_.begin_lost_block(standing.modes, /*is_told=*/standing.transaction == failed_block))
       return failed;
   }
+  if (standing.transaction == implicit) {
+    if (sql::Failure failed = session_.begin_lost_transaction()) return failed;
+  }
   connection_.prepared().restore_unnamed(continuation.values.unnamed);
   connection_.resume({.skips_to_sync = standing.skips_to_sync,
                       .owes_ready = standing.owes_ready,
-                      .has_lost_transaction = standing.transaction == implicit,
                       .is_cancelled = continuation.is_cancelled});
   return nullptr;
 }

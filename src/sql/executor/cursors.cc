@@ -39,9 +39,26 @@ void Cursors::add(std::string_view name, std::shared_ptr<HeldCursor> held, Resul
   add(name, std::unique_ptr<Run>());
   open_.back().held = std::move(held);
   open_.back().held_columns = std::move(columns);
+  note_use(name);
+}
+
+void Cursors::note_use(std::string_view name) const {
+  if (const auto found = named(name); found != open_.end() && found->held)
+    has_unanswered_ = found->is_unanswered = true;
+}
+
+void Cursors::note_answer() {
+  if (!std::exchange(has_unanswered_, false)) return;
+  for (Open& cursor : open_) cursor.is_unanswered = false;
+}
+
+void Cursors::close_unanswered() {
+  std::erase_if(open_, [](const Open& cursor) { return cursor.is_unanswered || cursor.is_of_loop; });
+  has_unanswered_ = false;
 }
 
 HeldCursor* Cursors::find_held(std::string_view name) const {
+  note_use(name);
   const auto found = named(name);
   return found == open_.end() ? nullptr : found->held.get();
 }
@@ -53,7 +70,10 @@ const ResultColumns* Cursors::columns_of(std::string_view name) const {
 
 Completion Cursors::while_fetching(std::string_view name, absl::FunctionRef<Completion()> fetch) {
   fetching_.push_back(name);
-  const absl::Cleanup done = [this] { fetching_.pop_back(); };
+  const absl::Cleanup done = [&] {
+    fetching_.pop_back();
+    note_use(name);  // Its first rows may have been answered meanwhile.
+  };
   return fetch();
 }
 

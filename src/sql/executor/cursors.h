@@ -28,6 +28,11 @@ class Cursors {
   void close(std::string_view name);
 
   void close_all() { open_.clear(); }
+  // A held cursor outlasts a refusal, unless the dropped replies were about it. It may then have rows that are not
+  // durable (R5), or stand behind rows that its client never got.
+  bool has_unanswered() const { return has_unanswered_; }
+  void note_answer();
+  void close_unanswered();
 
   // A function that its query calls must not close it meanwhile.
   Completion while_fetching(std::string_view name, absl::FunctionRef<Completion()> fetch);
@@ -65,15 +70,18 @@ class Cursors {
     std::shared_ptr<HeldCursor> held = {};  // In place of the run.
     ResultColumns held_columns = {};
     bool is_of_loop = false;
+    mutable bool is_unanswered = false;
   };
 
   std::vector<Open>::const_iterator named(std::string_view name) const;
+  void note_use(std::string_view name) const;
 
   std::vector<Open> open_;
   std::vector<std::string_view> fetching_;
   uint64_t declared_ = 0;
   Mark committed_{};
   Mark hidden_{};
+  mutable bool has_unanswered_ = false;
 };
 
 }  // namespace spillway::sql

@@ -1,7 +1,6 @@
 #include "sql/executor/session_state.h"
 
 #include <algorithm>
-#include <array>
 
 #include "io/crypto.h"
 #include "io/tasks/clock.h"
@@ -12,38 +11,17 @@
 #include "sql/catalog/publication.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/plan.h"
+#include "sql/executor/statement_kind.h"
 #include "sql/executor/system_catalog.h"
 #include "sql/executor/workspace.h"
 #include "sql/parser/identifiers.h"
-#include "sql/parser/lexer.h"
 #include "sql/types/memory_charge.h"
 
 namespace spillway::sql {
 namespace {
 
-bool is_empty_or_begins_with(std::span<const std::string_view> verbs, std::string_view text) {
-  const auto unchecked = io::InterruptScope::uninterruptible();
-  Lexer lexer(text);
-  Token first = lexer.next();
-  while (first.is(';')) first = lexer.next();
-  return first.kind == TokenKind::end ||
-         std::ranges::any_of(verbs, [&](std::string_view verb) { return first.is(verb); });
-}
-
-// Drivers and pools take the success of these for granted, so the wait for a turn must not fail them.
-bool controls_transaction_or_session(std::string_view text) {
-  static constexpr auto verbs = std::to_array<std::string_view>(
-      {"abort", "begin", "close", "commit", "deallocate", "discard", "end", "listen", "prepare", "release",
-       "reset", "rollback", "savepoint", "set", "start", "unlisten"});
-  return is_empty_or_begins_with(verbs, text);
-}
-
-// A driver may ignore an error of BEGIN or of a reset, so the refusal waits for a statement that does work. No
-// savepoint may come before it, or ROLLBACK TO could save the transaction (D11).
-bool can_be_refused_a_turn(std::string_view text) {
-  static constexpr auto savepoint = std::to_array<std::string_view>({"savepoint"});
-  return !controls_transaction_or_session(text) ||
-         (is_empty_or_begins_with(savepoint, text) && !is_empty_or_begins_with({}, text));
+bool is_taken_for_granted(StatementKind kind) {
+  return kind == StatementKind::housekeeping || kind == StatementKind::begin;
 }
 
 // Whether a bound write may go by its plan although this object has been made, changed or dropped since.
@@ -200,34 +178,48 @@ void SessionState::begin_statement(std::string_view text, Message message) {
     activity.begin_transaction(statement_start_);
     follow_server_defaults();
   }
-  if (queue_refusal != QueueRefusal::none && !block.has_failed() && can_be_refused_a_turn(text))
-      [[unlikely]] {
-    queue_refusal = QueueRefusal::told;
-    time_in_line_ = {};
-    fail(sqlstate::insufficient_resources,
-         "the server is overloaded: the transaction got no turn within queue_timeout");
-  }
-  if (const io::Duration waited = std::exchange(time_in_line_, {});
-      waited > io::Duration() && !controls_transaction_or_session(text)) [[unlikely]] {
-    if (const auto timeout = settings.limits().timeout; timeout.count() > 0 && waited >= timeout)
-      fail(Status(Code::timed_out, "the statement ran out of time"));
-    time_carried_over_ += waited;
+  block.set_error_may_be_hidden(false);
+  const io::Duration waited = std::exchange(time_in_line_, {});
+  if (waited > io::Duration() || queue_refusal != QueueRefusal::none) [[unlikely]] {
+    if (kind_of_statement(text) == StatementKind::work) charge_wait_for_turn(waited);
   }
   start_timer();
   if (standby && !block.has_failed()) [[unlikely]] {
     standby->begin_statement();
+    needs_no_barrier_ = !standby->doubt().ok() && is_taken_for_granted(kind_of_statement(text));
   }
   rights.follow();
   if (activity.is_terminated()) [[unlikely]] {
     throw activity.termination_error();
   }
-  if (activity.has_cancel_request() && !(begins_transaction && message == Message::next &&
-                                         controls_transaction_or_session(text))) [[unlikely]] {
-    fail(Status(Code::cancelled, "the statement was cancelled"));
+  if (block.has_untold_loss() || activity.has_cancel_request() || has_unanswered_set_role) [[unlikely]] {
+    pass_failures_to(kind_of_statement(text), message);
   }
   if (begins_transaction) block.begin(statement_start_);
   catalog.forget_views();
   if (block.is_explicit() && client.awaits_answer()) transaction.answer_early();
+}
+
+// TL1 in transaction_loss.h.
+void SessionState::charge_wait_for_turn(io::Duration waited) {
+  if (queue_refusal != QueueRefusal::none && !block.has_failed()) {
+    queue_refusal = QueueRefusal::told;
+    fail(sqlstate::insufficient_resources,
+         "the server is overloaded: the transaction got no turn within queue_timeout");
+  }
+  if (const auto timeout = settings.limits().timeout; timeout.count() > 0 && waited >= timeout)
+    fail(Status(Code::timed_out, "the statement ran out of time"));
+  time_carried_over_ += waited;
+}
+
+// TL1 again. A cancel request may have waited long, for a turn or a new primary, and was meant for work too.
+void SessionState::pass_failures_to(StatementKind kind, Message message) {
+  using enum StatementKind;
+  if (kind == work) has_unanswered_set_role = false;
+  if ((kind == work || kind == setup) && block.has_untold_loss()) block.fail_if_lost();
+  const bool commits_work = kind == commit && block.is_open() && !block.has_failed() && !block.is_lost();
+  if (activity.has_cancel_request() && (kind == work || commits_work || message == Message::same))
+    fail(Status(Code::cancelled, "the statement was cancelled"));
 }
 
 void SessionState::begin_chained_transaction() {
@@ -257,13 +249,13 @@ void SessionState::require_fresh(const Plan& plan) const {
   if (!standby) [[likely]] {
     return;
   }
-  if (!plan.frees_memory) or_fail(standby->doubt());
+  if (!plan.frees_memory && !needs_no_barrier_) or_fail(standby->doubt());
 }
 
 void SessionState::require_runnable(const Plan& plan) const {
   require_fresh(plan);
   if (!plan.frees_memory && is_out_of_memory(grace_between_statements_bytes)) throw out_of_memory_error();
-  if (!block.has_failed() || plan.ends_failed_block) return;
+  if (!block.has_failed() || plan.ends_failed_block || block.has_untold_loss()) return;
   fail(sqlstate::in_failed_sql_transaction,
        "current transaction is aborted, commands ignored until end of transaction block");
 }

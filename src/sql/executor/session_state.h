@@ -12,6 +12,7 @@
 #include "sql/catalog/search_path.h"
 #include "sql/executor/cursors.h"
 #include "sql/executor/function_runner.h"
+#include "sql/executor/statement_kind.h"
 #include "sql/executor/transaction_block.h"
 #include "sql/executor/workspace.h"
 #include "sql/expression/context.h"
@@ -46,8 +47,8 @@ class SessionState final : public FunctionHost {
   Place place_in_message = Place::alone;
   void fail_if_cancelled() const;
   // Starts the timer, notes the time, and begins a transaction unless one is open. It fails if the client's
-  // request has been cancelled, also between two of its statements or messages. The statements of one message
-  // all have its time, as in PostgreSQL.
+  // request has been cancelled, also between two of its statements or messages, or if its transaction is lost or
+  // refused. Housekeeping is spared those. The statements of one message all have its time, as in PostgreSQL.
   enum class Message : uint8_t { next, same };
   void begin_statement(std::string_view text, Message message = Message::next);
   // For AND CHAIN. It does not fail, not even in a session that has been terminated.
@@ -157,11 +158,15 @@ class SessionState final : public FunctionHost {
   std::optional<ObjectId> last_sequence;
   // The plans for what the profile has of PREPARE. One that is missing or outdated is made when it is needed.
   std::map<std::string, std::shared_ptr<PreparedQuery>, std::less<>> prepared_queries;
+  // Its answer depends on the stored roles, and no statement that does work has followed to carry a refusal.
+  bool has_unanswered_set_role = false;
   bool is_memory_waived = false;  // sql/session/memory_waiver.h.
 
  private:
   const Namespace* namespace_named(std::string_view name) const;
   void follow_server_defaults();
+  void charge_wait_for_turn(io::Duration waited);
+  void pass_failures_to(StatementKind kind, Message message);
   std::pair<uint64_t, SchemaVersion> search_path_inputs() const {
     return {settings.version() + rights.version(), catalog.version()};
   }
@@ -174,6 +179,7 @@ class SessionState final : public FunctionHost {
   mutable SearchPath search_path_;
   mutable std::pair<uint64_t, SchemaVersion> search_path_versions_;
   int64_t statement_start_ = 0;
+  bool needs_no_barrier_ = false;           // The running statement reads nothing.
   std::optional<io::Instant> timer_start_;  // Only if there is a timeout.
   io::Duration time_carried_over_{};
   io::Duration time_in_line_{};

@@ -59,7 +59,11 @@ void TransactionBlock::make_implicit_block() {
 }
 
 void TransactionBlock::commit_with(const CommitAnswer* answer) {
-  CHECK(!is_refused_);  // B4.
+  CHECK(!is_refused_);       // B4.
+  if (loss_) [[unlikely]] {  // B5.
+    has_lost_implicit_commit_ = true;
+    fail_if_lost();
+  }
   if (sharing_ || captured_ || torn_call_) prepare_commit();
   // Only now, since deferred triggers may have other effects.
   answer_of_commit_ = answer;
@@ -137,6 +141,11 @@ void TransactionBlock::fail() {
   if (!is_explicit()) return rollback();
   state_ = State::failed;
   if (!marks_.empty() && undo_to(marks_.back()).ok()) return;
+  undo_all_and_stay();
+}
+
+void TransactionBlock::undo_all_and_stay() {
+  const auto refusal = MemoryRefusal::forbidden();
   undo_all();
   // What AND CHAIN goes on with. In PostgreSQL 15 a failure takes back the modes that BEGIN had asked for.
   // Its manual says otherwise, so a client that retries in this way must not lose its isolation.
@@ -144,32 +153,50 @@ void TransactionBlock::fail() {
               .read_only = first_options_.read_only};
 }
 
-void TransactionBlock::abort() {
-  is_refused_ = false;
-  has_lost_savepoints_ = has_had_savepoints_;
-  cursors_.close_all();  // A held one may have rows that are not durable (R5).
-  marks_.clear();
-  portals_.end_all();
+void TransactionBlock::fail(SqlError& error) {
+  if (!loss_ && refuses_transaction(error)) lose(error);
+  if (loss_) loss_->tell(error, error_may_be_hidden_);
   fail();
 }
 
-void TransactionBlock::lose(Loss loss, const TransactionOptions& modes) {
-  make_explicit();
-  abort();
-  options_ = first_options_ = modes;
-  loss_ = loss;
+void TransactionBlock::open_failed() {
+  CHECK(!is_open());
+  options_ = first_options_ = settings_.transaction_options();
+  state_ = State::failed;
 }
 
-void TransactionBlock::tell_of_loss(SqlError& error) {
-  if (loss_ == Loss::none || error.state == sqlstate::admin_shutdown) return;
-  if (std::exchange(loss_, Loss::told) == Loss::untold ||
-      error.state == sqlstate::invalid_savepoint_specification)
-    error = lost_transaction_error();
+void TransactionBlock::lose(const SqlError& cause) {
+  if (!is_open()) return;
+  const auto refusal = MemoryRefusal::forbidden();
+  portals_.end_all();
+  undo_all_and_stay();
+  if (loss_) {
+    loss_->untell();
+  } else {
+    loss_ = std::make_unique<TransactionLoss>(cause);
+  }
+}
+
+void TransactionBlock::lose(const SqlError& cause, const TransactionOptions& modes) {
+  lose(cause);
+  options_ = first_options_ = modes;
+}
+
+void TransactionBlock::disown(const SqlError& refusal) {
+  is_refused_ = false;
+  cursors_.close_unanswered();
+  lose(refusal);
+}
+
+void TransactionBlock::roll_back_instead_of_commit() {
+  const std::optional<SqlError> error = loss_ ? loss_->error_of_commit(has_had_savepoints_) : std::nullopt;
+  rollback();
+  if (error) throw *error;
 }
 
 void TransactionBlock::savepoint(std::string_view name) {
   require_explicit("SAVEPOINT");
-  add_mark(name);
+  if (!loss_) add_mark(name);
   has_had_savepoints_ = true;
 }
 
@@ -195,6 +222,7 @@ void TransactionBlock::add_mark(std::string_view name) {
 
 void TransactionBlock::release(std::string_view name) {
   require_explicit("RELEASE SAVEPOINT");
+  if (loss_) return;  // TL1.
   const size_t position = find_mark(name);
   // As in PostgreSQL, and unlike other settings, READ ONLY ends with the savepoint in which it was set.
   if (options_.read_only && !marks_[position].read_only) {
@@ -207,6 +235,9 @@ void TransactionBlock::release(std::string_view name) {
 
 void TransactionBlock::rollback_to(std::string_view name) {
   require_explicit("ROLLBACK TO SAVEPOINT");
+  error_may_be_hidden_ = true;
+  if (loss_) loss_->untell();  // TL2.
+  fail_if_lost();
   marks_.resize(find_mark(name) + 1);
   portals_.end_after(marks_.back().portals);
   or_fail(undo_to(marks_.back()));
@@ -221,6 +252,10 @@ TransactionOptions TransactionBlock::options_to_chain(bool commits) const {
 
 void TransactionBlock::adopt_settings() {
   const TransactionOptions wanted = settings_.transaction_options();
+  if (loss_) [[unlikely]] {  // Only ROLLBACK AND CHAIN has a use for it.
+    options_.isolation = std::max(options_.isolation, wanted.isolation);
+    return;
+  }
   if (wanted.isolation != options_.isolation) {
     if (is_under_way()) {
       sql::fail(sqlstate::active_sql_transaction,
@@ -237,6 +272,7 @@ void TransactionBlock::adopt_settings() {
 void TransactionBlock::import_snapshot(ExportedSnapshots& all, std::string_view name,
                                        std::optional<ObjectId> database) {
   constexpr std::string_view too_late = "SET TRANSACTION SNAPSHOT must be called before any query";
+  fail_if_lost();
   if (is_under_way()) sql::fail(sqlstate::active_sql_transaction, "{}", too_late);
   if (options_.isolation == Isolation::read_committed) {
     sql::fail(sqlstate::feature_not_supported,
@@ -317,8 +353,8 @@ void TransactionBlock::undo_all() {
 // The parts have ended.
 void TransactionBlock::end() {
   state_ = State::none;
-  loss_ = Loss::none;
-  has_queried_ = has_had_savepoints_ = has_lost_savepoints_ = false;
+  loss_.reset();
+  has_queried_ = has_had_savepoints_ = false;
   marks_.clear();
   catalog_.forget_snapshot();
   portals_.end_all();

@@ -7,7 +7,8 @@
 //   B3. A function that has written and then failed is rolled back, even if its error is dropped, as by a
 //       join that has read ahead of its LIMIT. The error comes again before anything is committed or
 //       released.
-//   B4. Once a confirmation has been refused, nothing is committed before abort().
+//   B4. Once a confirmation has been refused, nothing is committed before disown().
+//   B5. A transaction that is lost has no part in the engine any more, and never commits.
 #pragma once
 
 #include <cstdint>
@@ -25,6 +26,7 @@
 #include "sql/executor/cursors.h"
 #include "sql/executor/foreign_key_checks.h"
 #include "sql/executor/portals.h"
+#include "sql/executor/transaction_loss.h"
 #include "sql/executor/trigger_queue.h"
 #include "sql/settings/settings.h"
 #include "sql/state/advisory_holds.h"
@@ -135,7 +137,9 @@ class TransactionBlock {
 
   void begin(int64_t now);
   void make_implicit_block();
-  void make_explicit() { state_ = State::explicit_block; }
+  void make_explicit() {
+    if (!has_failed()) state_ = State::explicit_block;
+  }
   void commit() { commit_with(nullptr); }
   // For a commit after which the client's message has nothing left to do but give that answer.
   void commit(const CommitAnswer& answer) { commit_with(&answer); }
@@ -147,19 +151,34 @@ class TransactionBlock {
   }
   void rollback();
   void fail();
-  // Fails it for good: no savepoint is left to roll back to.
-  void abort();
-  // Makes it stand for a block that was open in a session which is gone. The first error in it is 40001, and so
-  // are those of COMMIT and ROLLBACK TO. ROLLBACK AND CHAIN goes on with its modes.
-  enum class Loss : uint8_t { none, untold, told };
-  void lose(Loss loss, const TransactionOptions& modes);
-  Loss loss() const { return loss_; }
-  void tell_of_loss(SqlError& error);
-  void note_refusal() { is_refused_ = true; }  // B4.
+  // The same for an error that is about to be sent, which this may replace. A refusal loses the transaction.
+  void fail(SqlError& error);
+  // In place of a BEGIN that did not run.
+  void open_failed();
+  // Undoes all of it, savepoints included, and leaves the telling for later (transaction_loss.h).
+  void lose(const SqlError& cause);
+  // The same for one that was open in a session which is gone. ROLLBACK AND CHAIN goes on with its modes.
+  void lose(const SqlError& cause, const TransactionOptions& modes);
+  // The same after a confirmation has been refused. No transaction need be open.
+  void disown(const SqlError& refusal);
+  bool is_lost() const { return loss_ != nullptr; }
+  bool has_untold_loss() const { return loss_ && !loss_->is_told(); }
+  void fail_if_lost() const {
+    if (loss_) throw loss_->cause();
+  }
+  // Until the next statement begins, an error does not count as telling the application of a loss.
+  void set_error_may_be_hidden(bool may_be) { error_may_be_hidden_ = may_be; }
+  // For COMMIT, if it has failed or is lost. It rolls back, and fails if the client might not expect that (TL3).
+  void roll_back_instead_of_commit();
+  bool has_lost_implicit_commit() const { return has_lost_implicit_commit_; }  // TL4.
+  void note_refusal() { is_refused_ = true; }                                  // B4.
   bool is_refused() const { return is_refused_; }
   // A DISCARD ALL is unanswered until its reply may leave.
   void note_reset() { has_unanswered_reset_ = true; }
-  void note_answer() { has_unanswered_reset_ = false; }
+  void note_answer() {
+    has_unanswered_reset_ = false;
+    if (cursors_.has_unanswered()) cursors_.note_answer();
+  }
   bool has_unanswered_reset() const { return has_unanswered_reset_; }
   // B3.
   void note_torn_call(const SqlError& error) { torn_call_ = std::make_unique<SqlError>(error); }
@@ -168,8 +187,6 @@ class TransactionBlock {
       throw SqlError(*torn_call_);
     }
   }
-  // If so, the client may believe that it has got over the failure, and no COMMIT may roll back in silence.
-  bool has_lost_savepoints() const { return has_lost_savepoints_; }
 
   bool has_savepoints() const { return !marks_.empty(); }
   // What ROLLBACK TO the innermost would leave. There must be one.
@@ -277,6 +294,7 @@ class TransactionBlock {
   size_t find_mark(std::string_view name) const;
   Status undo_to(const Mark& mark);
   void undo_all();
+  void undo_all_and_stay();
   void end();
 
   Transaction& transaction_;
@@ -289,16 +307,17 @@ class TransactionBlock {
   std::unique_ptr<CapturedChanges> captured_;  // Null until it writes to a table.
   std::unique_ptr<SqlError> torn_call_;        // No savepoint is younger, so any rollback undoes the call.
   SnapshotExports exports_;
+  std::unique_ptr<TransactionLoss> loss_;
   const Use* innermost_use_ = nullptr;
   const CommitAnswer* answer_of_commit_ = nullptr;
 
   State state_ = State::none;
-  Loss loss_ = Loss::none;
   bool has_queried_ = false;
   bool has_ended_a_step_ = false;
   bool wants_no_block_ = false;
   bool has_had_savepoints_ = false;  // The client may not have heard of a RELEASE.
-  bool has_lost_savepoints_ = false;
+  bool error_may_be_hidden_ = false;
+  bool has_lost_implicit_commit_ = false;
   bool awaits_witnesses_ = false;
   bool has_unconfirmed_channel_change_ = false;
   bool is_refused_ = false;

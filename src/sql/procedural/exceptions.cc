@@ -55,7 +55,8 @@ Interpreter::Flow Interpreter::run_with_handlers(const Block& block) {
     return std::ranges::any_of(each.states,
                                [&](const std::string& state) { return handles(state, caught->state); });
   });
-  if (!is_undone || handler == block.handlers.end()) throw SqlError(std::move(*caught));
+  if (!is_undone || handler == block.handlers.end() || refuses_transaction(*caught))  // TL2.
+    throw SqlError(std::move(*caught));
   frame_.session().audit_refusal(*caught);
   add_context(*caught);
   frame_.set(block.error_variables, Value::of_bytes(caught->state.code));

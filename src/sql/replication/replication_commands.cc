@@ -116,7 +116,6 @@ bool ReplicationCommands::try_run(std::string_view text) {
        {"drop_replication_slot", "DROP_REPLICATION_SLOT", &ReplicationCommands::drop},
        {"start_replication", "START_REPLICATION", &ReplicationCommands::start}});
 
-  end_export();
   Words words(text);
   const auto command =
       std::ranges::find_if(commands, [&](const Known& known) { return words.take(known.word); });

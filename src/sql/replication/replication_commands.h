@@ -18,7 +18,7 @@ class ReplicationCommands {
 
   // False if the text is none of them, and so is SQL.
   bool try_run(std::string_view text);
-  // Before every request that does not come through try_run(), or it would join the exporter's transaction.
+  // Before every message, or it would join the exporter's transaction.
   void end_export();
 
  private:

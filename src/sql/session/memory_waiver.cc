@@ -10,7 +10,7 @@ namespace spillway::sql {
 
 bool MemoryWaiver::is_for(std::string_view text) {
   static constexpr auto verbs = std::to_array<std::string_view>(
-      {"abort", "close", "commit", "deallocate", "discard", "end", "rollback"});
+      {"abort", "begin", "close", "commit", "deallocate", "discard", "end", "rollback", "start"});
   if (text.size() > Statement::max_waived_text_bytes) return false;
   const auto unchecked = io::InterruptScope::uninterruptible();  // Its check is what may have to be waived.
   const Token first = Lexer(text).next();

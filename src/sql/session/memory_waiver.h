@@ -1,5 +1,6 @@
 // A connection that has more than its share of memory must still be able to run the statements that free
-// some: ROLLBACK, COMMIT, CLOSE, DEALLOCATE and DISCARD. Parsing and planning them takes memory too, and so
+// some: ROLLBACK, COMMIT, CLOSE, DEALLOCATE and DISCARD, and BEGIN, whose success drivers take for
+// granted. Parsing and planning them takes memory too, and so
 // may taking in another session's DDL. While a MemoryWaiver applies, none of that is refused. It applies only
 // to short texts without parameters, so what they can take is bounded.
 #pragma once

@@ -14,7 +14,7 @@ bool Resumption::is_pinned() const {
 
 bool Resumption::has_told_of_failure() const {
   const TransactionBlock& block = session_.state_->block;
-  return block.has_failed() && block.loss() != TransactionBlock::Loss::untold;
+  return block.has_failed() && !block.has_untold_loss();
 }
 
 TransactionOptions Resumption::modes_to_chain(bool commits) const {
@@ -57,10 +57,20 @@ Failure Resumption::restore(const SessionProfile& profile, const SequenceValues&
   return std::make_unique<SqlError>(error);
 }
 
-Failure Resumption::begin_lost_block(const TransactionOptions& modes, bool is_told) try {
+Failure Resumption::begin_lost_block(const TransactionOptions& modes, bool is_told) {
+  if (Failure failed = begin_lost_transaction()) return failed;
+  TransactionBlock& block = session_.state_->block;
+  SqlError loss = lost_transaction_error();
+  block.make_explicit();
+  block.lose(loss, modes);
+  if (is_told) block.fail(loss);
+  return nullptr;
+}
+
+Failure Resumption::begin_lost_transaction() try {
   SessionState& state = *session_.state_;
   state.begin_chained_transaction();
-  state.block.lose(is_told ? TransactionBlock::Loss::told : TransactionBlock::Loss::untold, modes);
+  state.block.lose(lost_transaction_error());
   return nullptr;
 } catch (const SqlError& error) {
   return std::make_unique<SqlError>(sqlstate::cannot_connect_now, error.message);

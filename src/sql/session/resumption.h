@@ -36,10 +36,11 @@ class Resumption {
   const CommitAnswer* answer_of_commit() const;
   bool is_pinned_after_commit() const;
 
-  // These two are for a new session. A failure is a reason to end it.
+  // These are for a new session. A failure is a reason to end it.
   [[nodiscard]] Failure restore(const SessionProfile& profile, const SequenceValues& sequences);
-  // In place of the block that the client had open. It has failed, and whatever would go on with it gets 40001.
+  // In place of the block or the implicit transaction that the client had open (transaction_loss.h).
   [[nodiscard]] Failure begin_lost_block(const TransactionOptions& modes, bool is_told);
+  [[nodiscard]] Failure begin_lost_transaction();
 
  private:
   Session& session_;

@@ -66,7 +66,8 @@ Failure Session::guarded(Action action) {
   Failure failure;
   bool has_run_out = false;
   CHECK(!state_->block.is_refused());  // B4 in transaction_block.h.
-  has_only_prepared_ = false;
+  end_export();
+  has_only_prepared_ = is_shown_idle_ = false;
   begin_request();
   try {
     const auto check = [&] {
@@ -98,21 +99,32 @@ Failure Session::guarded(Action action) {
   }
   if (failure->state == sqlstate::query_canceled && state_->activity.is_terminated())
     *failure = state_->activity.termination_error();
-  state_->block.tell_of_loss(*failure);
   state_->audit_refusal(*failure);
-  fail();
+  fail_with(*failure);
   end_request();
   state_->activity.fail_statement(failure->state);
   return failure;
 }
 
-void Session::begin_step_of(const Statement& statement) {
-  const Plan& plan = statement.plan();
-  state_->require_runnable(plan);
-  state_->activity.lend_query(statement.text());
-  state_->begin_statement(statement.text());
-  state_->require_fresh(plan);
-  state_->activity.show_query_id(plan.fingerprint.id);
+template <typename Action>
+Failure Session::step_of(const Statement& statement, Action action) {
+  return guarded([&] {
+    const MemoryWaiver waiver(*state_, statement.has_memory_waiver());
+    const Plan& plan = statement.plan();
+    state_->require_runnable(plan);
+    state_->activity.lend_query(statement.text());
+    state_->begin_statement(statement.text());
+    state_->require_fresh(plan);
+    state_->activity.show_query_id(plan.fingerprint.id);
+    action();
+  });
+}
+
+// An exported snapshot lasts until the next message, which must not join its transaction.
+void Session::end_export() {
+  if (replication_) [[unlikely]] {
+    replication_->end_export();
+  }
 }
 
 // It counts toward the first statement that needs a page, not toward a BEGIN.
@@ -169,12 +181,11 @@ Failure Session::prepare(const StatementDefinition& definition, std::shared_ptr<
 Failure Session::prepare_with(std::string_view text, bool has_parameter_types,
                               absl::FunctionRef<std::shared_ptr<Statement>()> make,
                               std::shared_ptr<Statement>& statement) {
-  if (replication_) replication_->end_export();
-  const bool has_done_nothing_else = !is_in_transaction() || has_only_prepared_;
+  const bool had_only_prepared = has_only_prepared_;
   state_->activity.set_statement(text);
   const absl::Cleanup forget_text = [this] { state_->activity.set_statement({}); };
   return guarded([&] {
-    has_only_prepared_ = has_done_nothing_else;
+    has_only_prepared_ = had_only_prepared || !is_in_transaction();
     const MemoryWaiver waiver(*state_, !has_parameter_types && MemoryWaiver::is_for(text));
     state_->activity.show_query(text);
     state_->begin_statement(text);
@@ -194,11 +205,8 @@ void Session::depend_on(const Statement& statement) {
 
 Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<const RawParameter> parameters,
                       Portal& portal) {
-  if (replication_) replication_->end_export();
-  return guarded([&] {
-    const MemoryWaiver waiver(*state_, statement->has_memory_waiver());
-    portal.close();
-    begin_step_of(*statement);
+  portal.close();
+  return step_of(*statement, [&] {
     absl::Cleanup note_failure = [&] { state_->note_query_in(statement->plan()); };
     // A FETCH has the columns of its cursor, and other portals must keep those that they were bound with.
     portal.statement_ = statement->plan().is_reusable ? statement : statements_.prepare_again(*statement);
@@ -228,16 +236,16 @@ Failure Session::bind(const std::shared_ptr<Statement>& statement, std::span<con
 }
 
 Failure Session::execute(Portal& portal, uint64_t max_rows, std::optional<Completion>& completion) {
-  return guarded([&] {
-    completion.reset();
-    if (!portal.is_live()) {
+  completion.reset();
+  if (!portal.is_live()) {
+    return guarded([] {
       sql::fail(sqlstate::invalid_cursor_name, "the portal has ended with its transaction or savepoint");
-    }
-    Statement& statement = *portal.statement_;
-    const MemoryWaiver waiver(*state_, statement.has_memory_waiver());
+    });
+  }
+  Statement& statement = *portal.statement_;
+  return step_of(statement, [&] {
     Run& run = portal.member_->run;
     Activity& activity = state_->activity;
-    begin_step_of(statement);
 
     const bool is_first_part = run.state() == Run::State::ready;
     if (is_first_part) {
@@ -266,11 +274,9 @@ Failure Session::run(Pipeline& pipeline, size_t position, Portals::Member& membe
   const Pipeline::Call& call = pipeline.calls_[position];
   Statement& statement = *call.statement;
   Run& run = member.run;
-  return guarded([&] {
-    const MemoryWaiver waiver(*state_, statement.has_memory_waiver());
-    member.end();
-    run.reset();
-    begin_step_of(statement);
+  member.end();
+  run.reset();
+  return step_of(statement, [&] {
     absl::Cleanup note_failure = [&] { state_->note_query_in(statement.plan()); };
     const Plan& plan = plan_and_lock(statement);
 
@@ -311,9 +317,14 @@ Failure Session::sync() {
   cost_of_fetch_ = {};
   state_->activity.note_pause();
   state_->reset_timer();
+  end_export();
   if (!state_->block.is_open() || state_->block.is_explicit()) return nullptr;
+  // Deferred triggers may wait for locks, and others take an idle session for one that waits for its client.
+  if (is_shown_idle_) state_->activity.begin_statement();
   return guarded([&] {
     state_->start_timer();
+    // Only now, since starting the timer makes the engine forget an interrupt.
+    if (state_->activity.is_terminated()) throw state_->activity.termination_error();
     state_->block.commit({.ends_request = true});
   });
 }
@@ -341,9 +352,18 @@ std::optional<std::vector<Notification>> Session::take_notifications() {
 
 void Session::fail() { state_->block.fail(); }
 
-void Session::fail_with(SqlError& error) {
-  state_->block.tell_of_loss(error);
-  fail();
+void Session::fail_with(SqlError& error) { state_->block.fail(error); }
+
+bool Session::open_failed_block() {
+  if (state_->block.is_explicit()) return false;
+  state_->block.rollback();
+  state_->block.open_failed();
+  return true;
+}
+
+void Session::end_failed_block() {
+  CHECK(state_->block.has_failed());
+  state_->block.rollback();
 }
 
 void Session::end_preparation() {
@@ -352,8 +372,9 @@ void Session::end_preparation() {
   state_->reset_timer();
 }
 
-void Session::disown_unconfirmed() {
-  state_->block.abort();
+void Session::disown_unconfirmed(const SqlError& refusal) {
+  state_->block.disown(refusal);
+  state_->has_unanswered_set_role = false;
   adopt(state_->profiles.answered());
   // Whether a number was drawn may have depended on a row that is not durable (R5).
   state_->sequence_values.clear();
@@ -378,7 +399,14 @@ void Session::adopt(const SessionProfile& profile) {
   profiles.change([&](SessionProfile& next) { next = std::move(adopted); });
 }
 
-bool Session::has_unanswered_reset() const { return state_->block.has_unanswered_reset(); }
+// PgBouncer would ignore the error of a DISCARD ALL, and give the former client's search path and temporary tables
+// to the next.
+bool Session::must_not_survive(const SqlError& error) const {
+  const TransactionBlock& block = state_->block;
+  if (block.has_lost_implicit_commit()) return true;  // TL4.
+  return (block.has_unanswered_reset() || state_->has_unanswered_set_role) &&
+         (block.is_refused() || is_imposed(error));
+}
 
 void Session::preload() const {
   spillway::preload(state_.get(), sizeof(SessionState) - Activity::seldom_used_bytes);
@@ -428,6 +456,7 @@ void Session::finish_fetch(txn::FetchRequest& request) {
 void Session::note_answer() {
   state_->profiles.note_answer();
   state_->block.note_answer();
+  state_->has_unanswered_set_role = false;
 }
 
 Failure Session::confirm(Dependency of_replies) {
@@ -462,7 +491,8 @@ bool Session::has_unconfirmed_commit() const { return state_->transaction.has_un
 // A standby never waits for the log. A replication command may tell of positions that the session has not seen.
 bool Session::can_defer_answer() const {
   const TransactionBlock& block = state_->block;
-  return !state_->standby && !replication_ && !block.awaits_confirmation() && !block.has_unanswered_reset();
+  return !state_->standby && !replication_ && !block.awaits_confirmation() && !block.has_unanswered_reset() &&
+         !state_->has_unanswered_set_role && !state_->cursors.has_unanswered();
 }
 
 DeferredAnswer Session::defer_answer(Dependency of_replies) {
@@ -520,6 +550,7 @@ void Session::await_client() {
 }
 
 void Session::show_idle() {
+  is_shown_idle_ = true;
   state_->activity.become_idle(state_->block.has_failed() ? ActivityState::idle_in_failed_transaction
                                : state_->block.is_open()  ? ActivityState::idle_in_transaction
                                                           : ActivityState::idle);

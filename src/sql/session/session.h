@@ -65,6 +65,7 @@ class Portal {
 
   // After a successful bind().
   const ResultColumns& columns() const { return statement_->columns(); }
+  const std::string& text() const { return statement_->text(); }
 
  private:
   friend class Session;
@@ -126,18 +127,23 @@ class Session {
   std::optional<std::vector<Notification>> take_notifications();
   // For an error that arose outside the session, such as a malformed message.
   void fail();
-  // The same, with an error that is yet to be sent. If it is the first in a block that was lost, it becomes 40001.
+  // The same, with an error that is yet to be sent. In a transaction that is lost, it may become that of the loss.
   void fail_with(SqlError& error);
+  // In place of a BEGIN that did not run. False if a block is open already.
+  bool open_failed_block();
+  void end_failed_block();
   // After a failed confirm(), once no statement is running. The client will take all since the last confirm()
-  // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction fails, the profile goes back,
+  // for not done, be it a SAVEPOINT, a FETCH or a SET. So the whole transaction is lost, the profile goes back,
   // and currval is undefined. Nothing that the session saw meanwhile is left, so it need not wait for that any
-  // more.
-  void disown_unconfirmed();
+  // more. Call fail_with() too if the client hears of the refusal within that transaction.
+  void disown_unconfirmed(const SqlError& refusal);
   ProfileHistory& profiles();
   // Outside a transaction, or in one that has failed for good. The profile may be that of another session of
   // the same user. No advisory lock is taken for it.
   void adopt(const SessionProfile& profile);
-  bool has_unanswered_reset() const;  // A DISCARD ALL since the last confirm() that succeeded.
+  // Whether a driver or a pool may hide this error, and go on with a session that is not what it believes. The
+  // connection must then end.
+  bool must_not_survive(const SqlError& error) const;
 
   // Call it whenever bytes have come from the client, before any statement among them runs.
   void note_arrival();
@@ -212,13 +218,16 @@ class Session {
  private:
   friend class Resumption;
 
+  // All that a client's message makes the session do passes through this.
   template <typename Action>
   Failure guarded(Action action);
   Failure prepare_with(std::string_view text, bool has_parameter_types,
                        absl::FunctionRef<std::shared_ptr<Statement>()> make,
                        std::shared_ptr<Statement>& statement);
   // For Bind and Execute, either of which may wait.
-  void begin_step_of(const Statement& statement);
+  template <typename Action>
+  Failure step_of(const Statement& statement, Action action);
+  void end_export();
   void note_answer();
   Failure refuse(Status reason);
   void charge_fetch_to(const Plan& plan);
@@ -228,6 +237,7 @@ class Session {
   std::unique_ptr<SessionState> state_;
   bool has_only_prepared_ = false;
   bool is_amid_request_ = false;
+  bool is_shown_idle_ = false;
   io::Instant fetch_submitted_at_;
   Activity::Work cost_of_fetch_;               // That no statement has been charged with yet.
   std::unique_ptr<SimpleQuery> simple_query_;  // Many clients never send one.

@@ -102,15 +102,22 @@ std::unique_ptr<Command> plan_fetch(const ast::FetchStmt& statement, Planner& pl
 std::unique_ptr<Command> plan_close(const ast::CloseStmt& statement) {
   const std::string_view name = statement.cursor;
   if (name.empty()) {
-    return make_action("CLOSE CURSOR ALL", [](Execution& execution) {
-      execution.session().cursors.close_all();
-      execution.session().block.portals().end_all_but(execution);
-    });
+    return make_action(
+        "CLOSE CURSOR ALL",
+        [](Execution& execution) {
+          execution.session().cursors.close_all();
+          execution.session().block.portals().end_all_but(execution);
+        },
+        Dependency::none);
   }
-  return make_action("CLOSE CURSOR", [name](Execution& execution) {
-    reject_portal(execution.session(), name);
-    execution.session().cursors.close(name);
-  });
+  return make_action(
+      "CLOSE CURSOR",
+      [name](Execution& execution) {
+        if (execution.session().block.is_lost()) return;  // The cursor went with it.
+        reject_portal(execution.session(), name);
+        execution.session().cursors.close(name);
+      },
+      Dependency::none);
 }
 
 }  // namespace spillway::sql

@@ -54,21 +54,28 @@ std::unique_ptr<Command> plan_vacuum(const ast::VacuumStmt& statement, Planner& 
 
 std::unique_ptr<Command> plan_deallocate(const ast::DeallocateStmt& statement) {
   const std::string_view name = statement.name;
-  return make_action(name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE", [name](Execution& execution) {
-    if (deallocate(execution.session(), name)) return;
-    fail(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
-  });
+  return make_action(
+      name.empty() ? "DEALLOCATE ALL" : "DEALLOCATE",
+      [name](Execution& execution) {
+        if (deallocate(execution.session(), name)) return;
+        fail(sqlstate::invalid_sql_statement_name, R"(prepared statement "{}" does not exist)", name);
+      },
+      Dependency::none);
 }
 
 std::unique_ptr<Command> plan_channel_statement(const ast::ChannelStmt& statement) {
   constexpr std::array tags = {"LISTEN", "UNLISTEN", "NOTIFY"};
-  return make_action(tags.at(static_cast<size_t>(statement.kind)), [&statement](Execution& execution) {
-    const auto verb = static_cast<Notifier::Verb>(statement.kind);
-    if (verb != Notifier::Verb::notify) execution.session().rights.require_unconfined("LISTEN or UNLISTEN");
-    // Connection pools send UNLISTEN, also to a standby.
-    if (verb != Notifier::Verb::unlisten || execution.session().block.notifier() != nullptr)
-      execution.session().notifier().request(verb, statement.channel, statement.payload);
-  });
+  return make_action(
+      tags.at(static_cast<size_t>(statement.kind)),
+      [&statement](Execution& execution) {
+        const auto verb = static_cast<Notifier::Verb>(statement.kind);
+        if (verb != Notifier::Verb::notify)
+          execution.session().rights.require_unconfined("LISTEN or UNLISTEN");
+        // Connection pools send UNLISTEN, also to a standby.
+        if (verb != Notifier::Verb::unlisten || execution.session().block.notifier() != nullptr)
+          execution.session().notifier().request(verb, statement.channel, statement.payload);
+      },
+      statement.kind == ast::ChannelStmt::Kind::unlisten ? Dependency::none : Dependency::log);
 }
 
 std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
@@ -76,9 +83,9 @@ std::unique_ptr<Command> plan_discard(const ast::DiscardStmt& statement) {
     case ast::DiscardStmt::Kind::all:
       return make_action("DISCARD ALL", discard_all);
     case ast::DiscardStmt::Kind::sequences:
-      return make_action("DISCARD SEQUENCES", forget_sequence_values);
+      return make_action("DISCARD SEQUENCES", forget_sequence_values, Dependency::none);
     case ast::DiscardStmt::Kind::plans:
-      return make_action("DISCARD PLANS", do_nothing);
+      return make_action("DISCARD PLANS", do_nothing, Dependency::none);
     case ast::DiscardStmt::Kind::temporary:
       return make_action("DISCARD TEMP",
                          [](Execution& execution) { discard_temporaries(execution.session()); });

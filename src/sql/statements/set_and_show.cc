@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/engine_errors.h"
 #include "sql/executor/action.h"
 #include "sql/parser/identifiers.h"
 #include "sql/parser/set_values.h"
 #include "sql/planner/planner.h"
+#include "sql/types/text_scanner.h"
 
 namespace spillway::sql {
 namespace {
@@ -43,6 +45,22 @@ void set(const ast::SetStmt& statement, SessionState& session) {
   }
 }
 
+// Whether its success says that a role exists, and that the user may take it.
+bool takes_role(const ast::SetStmt& statement) {
+  using enum ast::SetStmt::Kind;
+  if (statement.kind != to_value && statement.kind != from_current) return false;
+  return equals_ignoring_case(statement.name, "session_authorization") ||
+         (equals_ignoring_case(statement.name, "role") &&
+          (statement.values.empty() || statement.values.front() != "none"));
+}
+
+// Such a SET can be refused, and a pool that hid the error would lend the connection with the wrong role.
+void guard_against_hidden_refusal(SessionState& session) {
+  if (session.block.is_in_function()) return;
+  session.block.set_error_may_be_hidden(true);
+  session.has_unanswered_set_role |= !session.block.is_explicit();
+}
+
 class Show final : public Command {
  public:
   explicit Show(std::string_view name)
@@ -74,10 +92,15 @@ class ShowAll final : public Command {
 std::unique_ptr<Command> plan_set(const ast::SetStmt& statement) {
   const bool resets =
       statement.kind == ast::SetStmt::Kind::reset || statement.kind == ast::SetStmt::Kind::reset_all;
-  return make_action(resets ? "RESET" : "SET", [&statement](Execution& execution) {
-    set(statement, execution.session());
-    execution.session().block.adopt_settings();
-  });
+  const bool reads = takes_role(statement) || statement.kind == ast::SetStmt::Kind::snapshot;
+  const auto run = [&statement, reads](Execution& execution) {
+    SessionState& session = execution.session();
+    if (takes_role(statement)) guard_against_hidden_refusal(session);
+    if (reads && session.standby) or_fail(session.standby->doubt());  // SS2.
+    set(statement, session);
+    session.block.adopt_settings();
+  };
+  return make_action(resets ? "RESET" : "SET", run, reads ? Dependency::log : Dependency::none);
 }
 
 std::unique_ptr<Command> plan_show(const ast::ShowStmt& statement) {

@@ -284,7 +284,7 @@ struct PlanSource {
     planner.set_firing(session.firing());
     planner.set_refreshed_view(session.refreshed_view);
     if (statement == nullptr) {
-      plan.command = make_action({}, [](Execution&) {});
+      plan.command = make_action({}, [](Execution&) {}, Dependency::none);
     } else {
       if (!is_fully_bound(*statement)) plan.parse_tree = tree;
       plan.needs_no_portal = is_fully_bound(*statement) || statement->is<ast::TransactionStmt>() ||
@@ -337,7 +337,7 @@ std::shared_ptr<Plan> make_plan(SessionState& session, std::shared_ptr<const Par
   auto plan = std::make_shared<Plan>();
   session.set_context_of(*plan);
   plan->ends_failed_block = statement == nullptr || ends_failed_block(*statement);
-  plan->frees_memory = plan->ends_failed_block || closes_something(*statement);
+  plan->frees_memory = plan->ends_failed_block || closes_something(*statement) || begins_block(*statement);
   session.require_runnable(*plan);
 
   absl::Cleanup note_failure = [&] {

@@ -63,21 +63,18 @@ class EndTransaction final : public Command {
   Completion end(SessionState& session) const {
     using Place = SessionState::Place;
     TransactionBlock& block = session.block;
-    if (commits_ && !block.has_failed()) {
+    if (!commits_) {
+      block.rollback();
+      return {.verb = "ROLLBACK", .dependency = Dependency::none};
+    }
+    if (!block.has_failed() && !block.is_lost()) {
       const Completion completion{"COMMIT"};
       const Place place = session.place_in_message;
       place == Place::amid_query ? block.commit()
                                  : block.commit({completion, place == Place::last_of_query, chains_});
       return completion;
     }
-    const bool must_say_so = commits_ && block.has_lost_savepoints();
-    const bool was_lost = commits_ && block.loss() != TransactionBlock::Loss::none;
-    block.rollback();
-    if (was_lost) throw lost_transaction_error();
-    if (must_say_so) {
-      fail(sqlstate::insufficient_resources,
-           "the transaction was rolled back, since an earlier refusal had taken its savepoints");
-    }
+    block.roll_back_instead_of_commit();
     return {"ROLLBACK"};
   }
 
@@ -87,8 +84,9 @@ class EndTransaction final : public Command {
 
 std::unique_ptr<Command> plan_savepoint(std::string_view tag,
                                         void (TransactionBlock::*step)(std::string_view),
-                                        std::string_view name, Dependency dependency = Dependency::log) {
-  return make_action(tag, [=](Execution& execution) { (execution.session().block.*step)(name); }, dependency);
+                                        std::string_view name) {
+  return make_action(
+      tag, [=](Execution& execution) { (execution.session().block.*step)(name); }, Dependency::none);
 }
 
 // All that have the name in the first schema in which any constraint has it.
@@ -137,13 +135,20 @@ std::unique_ptr<Command> plan_transaction_control(const ast::TransactionStmt& st
     case rollback:
       return std::make_unique<EndTransaction>(false, statement.chain);
     case savepoint:
-      return plan_savepoint("SAVEPOINT", &TransactionBlock::savepoint, statement.savepoint, Dependency::none);
+      return plan_savepoint("SAVEPOINT", &TransactionBlock::savepoint, statement.savepoint);
     case release:
       return plan_savepoint("RELEASE", &TransactionBlock::release, statement.savepoint);
     case rollback_to:
       return plan_savepoint("ROLLBACK", &TransactionBlock::rollback_to, statement.savepoint);
   }
   UNREACHABLE();
+}
+
+bool begins_block(const ast::Stmt& statement) {
+  if (!statement.is<ast::TransactionStmt>()) return false;
+  using enum ast::TransactionStmt::Kind;
+  const auto kind = statement.as<ast::TransactionStmt>()->kind;
+  return kind == begin || kind == start;
 }
 
 bool ends_failed_block(const ast::Stmt& statement) {
