@@ -17,6 +17,9 @@ constexpr int32_t steps_of_a_message = 5;
 // asyncpg prepares a statement without a Sync, and may run it hours later. Its tables must not stay locked
 // until then, nor now() stand still.
 constexpr std::chrono::milliseconds patience_after_parse = std::chrono::seconds(1);
+// For work that could hear of a lost implicit transaction. If its Sync comes instead, the connection must end, and
+// libpq takes one that ends in answer to a Sync for open until it is next used. It notices an earlier end at once.
+constexpr std::chrono::milliseconds patience_after_loss(500);
 
 // Only then is its text read, which is seldom in the processor's cache.
 static bool is_housekeeping(const sql::Statement& statement) {
@@ -91,6 +94,9 @@ bool Connection::serve_request() {
 }
 
 std::chrono::milliseconds Connection::patience() const {
+  if (session_.has_lost_implicit_effects()) [[unlikely]] {
+    return patience_after_loss;
+  }
   // A client that stops between an Execute and its Sync holds its locks just as one does after BEGIN.
   const auto limit = session_.is_in_transaction() ? settings_.idle_in_transaction_timeout()
                                                   : settings_.idle_session_timeout();
@@ -100,7 +106,9 @@ std::chrono::milliseconds Connection::patience() const {
 }
 
 void Connection::note_silence() {
-  if (session_.has_only_prepared()) {
+  if (session_.has_lost_implicit_effects()) {
+    end(std::make_unique<sql::SqlError>(sql::lost_transaction_error()));
+  } else if (session_.has_only_prepared()) {
     session_.end_preparation();
   } else if (session_.is_in_transaction()) {
     end(failure(sqlstate::idle_in_transaction_session_timeout,

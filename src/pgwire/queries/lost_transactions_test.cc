@@ -121,15 +121,38 @@ TEST(LostTransactions, AnImplicitOneSaysNothingUnaskedAndEndsTheConnectionIfNoWo
            {query_message("COMMIT"), "N(WARNING 25P01) E(ERROR 40001) Z(I)"},
            {query_message("ROLLBACK"), "N(WARNING 25P01) C(ROLLBACK) Z(I)"},
            {sync_message, "E(FATAL 40001) closed"},
+           {"", "E(FATAL 40001) closed"},
            {query_message("DEALLOCATE ALL"), "E(FATAL 40001) closed"}}) {
     with_table([&](Scene& scene) {
       EXPECT_EQ(answer_to(scene.client, run_message(insert) + flush_message), "1 2 C(INSERT 0 1) silence");
       for (int failovers = 0; failovers < 2; ++failovers) {
         scene.gateway.fail_over();
-        EXPECT_EQ(scene.client.replies(), "silence");
+        EXPECT_EQ(scene.client.replies(100ms), "silence");
       }
       EXPECT_EQ(answer_to(scene.client, next), answer);
       EXPECT_FALSE(scene.has_rows());
+    });
+  }
+}
+
+TEST(LostTransactions, TheSyncOfAnImplicitOneSucceedsIfItHasOnlyRead) {
+  for (const std::string_view statement :
+       {"TABLE t", "TABLE t FOR SHARE", "SELECT pg_notify('jobs', '')",
+        "SELECT set_config('lock_timeout', '5', false)", "SELECT pg_advisory_xact_lock(1)", "TABLE notifying",
+        "SET lock_timeout = 5", "SELECT put()", "WITH gone AS (DELETE FROM t) SELECT 1",
+        "SELECT 1 INTO other"}) {
+    with_table([&](Scene& scene) {
+      ask(scene.client,
+          "CREATE VIEW notifying AS SELECT pg_notify('jobs', '') IS NULL AS done;"
+          "CREATE FUNCTION put() RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (1) RETURNING id'");
+      EXPECT_THAT(answer_to(scene.client, run_message(statement) + run_message("SELECT 1") + flush_message),
+                  EndsWith("D(1) C(SELECT 1) silence"));
+      scene.gateway.fail_over();
+      ASSERT_OK(io::sleep_for(1s));
+      scene.gateway.fail_over();
+      if (statement == "TABLE t") scene.client.send(sync_message);
+      EXPECT_EQ(answer_to(scene.client, ""), statement == "TABLE t" ? "Z(I)" : "E(FATAL 40001) closed")
+          << statement;
     });
   }
 }

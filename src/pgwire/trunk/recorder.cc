@@ -68,7 +68,7 @@ sql::Failure Recorder::restore(const Continuation& continuation) {
       return failed;
   }
   if (standing.transaction == implicit) {
-    if (sql::Failure failed = session_.begin_lost_transaction()) return failed;
+    if (sql::Failure failed = session_.begin_lost_transaction(standing.modes.read_only)) return failed;
   }
   connection_.prepared().restore_unnamed(continuation.values.unnamed);
   connection_.resume({.skips_to_sync = standing.skips_to_sync,
@@ -85,6 +85,7 @@ Standing Recorder::standing() const {
                     .is_pinned = has_too_much_state_ || session_.is_pinned()};
   if (session.status() == sql::TransactionStatus::idle) {
     standing.transaction = session.is_in_transaction() && !session.has_only_prepared() ? implicit : none;
+    standing.modes.read_only = standing.transaction == implicit && session_.has_only_read();
   } else {
     standing.transaction = session_.has_told_of_failure() ? failed_block : block;
     standing.modes = session_.modes_to_chain(/*commits=*/false);

@@ -30,6 +30,7 @@ struct Standing {
   bool owes_ready = false;  // The ReadyForQuery for its last message.
   bool is_pinned = false;   // It holds something that cannot move to another session.
   // Of a block. They are those with which AND CHAIN would go on.
+  // An implicit transaction is read-only if it has only read so far.
   TransactionOptions modes{.isolation = Isolation::read_committed};
 };
 

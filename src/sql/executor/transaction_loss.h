@@ -7,8 +7,8 @@
 //   TL2. No savepoint or exception block saves the transaction. ROLLBACK TO fails, and since drivers hide that
 //        too, the next statement that does work gets the error again.
 //   TL3. COMMIT fails aloud, unless the application has had the error and cannot believe that it got over it.
-//   TL4. If an implicit transaction comes to its commit untold, the connection ends. The error would answer a
-//        lone Sync or housekeeping.
+//   TL4. If an implicit transaction comes to its commit untold, the connection ends, since the error would answer
+//        a lone Sync or housekeeping. The Sync of one that has only read succeeds.
 #pragma once
 
 #include <optional>

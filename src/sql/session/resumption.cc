@@ -58,7 +58,7 @@ Failure Resumption::restore(const SessionProfile& profile, const SequenceValues&
 }
 
 Failure Resumption::begin_lost_block(const TransactionOptions& modes, bool is_told) {
-  if (Failure failed = begin_lost_transaction()) return failed;
+  if (Failure failed = begin_lost_transaction(/*has_only_read=*/false)) return failed;
   TransactionBlock& block = session_.state_->block;
   SqlError loss = lost_transaction_error();
   block.make_explicit();
@@ -67,7 +67,8 @@ Failure Resumption::begin_lost_block(const TransactionOptions& modes, bool is_to
   return nullptr;
 }
 
-Failure Resumption::begin_lost_transaction() try {
+Failure Resumption::begin_lost_transaction(bool has_only_read) try {
+  session_.has_only_read_ = has_only_read;
   SessionState& state = *session_.state_;
   state.begin_chained_transaction();
   state.block.lose(lost_transaction_error());

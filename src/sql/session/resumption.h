@@ -27,6 +27,7 @@ class Resumption {
   bool is_pinned() const;
   // Whether its block has failed, and its client has had an error for that.
   bool has_told_of_failure() const;
+  bool has_only_read() const { return session_.has_only_read_; }  // In its implicit transaction.
   TransactionOptions modes_to_chain(bool commits) const;
   // True if that has changed them.
   bool update(SequenceValues& values) const;
@@ -40,7 +41,7 @@ class Resumption {
   [[nodiscard]] Failure restore(const SessionProfile& profile, const SequenceValues& sequences);
   // In place of the block or the implicit transaction that the client had open (transaction_loss.h).
   [[nodiscard]] Failure begin_lost_block(const TransactionOptions& modes, bool is_told);
-  [[nodiscard]] Failure begin_lost_transaction();
+  [[nodiscard]] Failure begin_lost_transaction(bool has_only_read);
 
  private:
   Session& session_;

@@ -21,6 +21,12 @@
 namespace spillway::sql {
 namespace {
 
+// It takes no lock that another client could notice, and calls nothing that might have an effect.
+bool only_reads(const Plan& plan) {
+  return plan.is_query && plan.writes_as.empty() && plan.written_tables.empty() && !plan.calls_functions &&
+         !plan.is_volatile;
+}
+
 void require_same_names(const Plan& plan, const Schema& schema) {
   for (const TreeId tree : plan.tables) {
     const Table& old = *plan.schema->owner_of(tree);
@@ -68,6 +74,7 @@ Failure Session::guarded(Action action) {
   CHECK(!state_->block.is_refused());  // B4 in transaction_block.h.
   end_export();
   has_only_prepared_ = is_shown_idle_ = false;
+  if (!state_->block.is_open()) has_only_read_ = true;
   begin_request();
   try {
     const auto check = [&] {
@@ -117,6 +124,7 @@ Failure Session::step_of(const Statement& statement, Action action) {
     state_->require_fresh(plan);
     state_->activity.show_query_id(plan.fingerprint.id);
     action();
+    has_only_read_ = has_only_read_ && only_reads(statement.plan());
   });
 }
 
@@ -325,6 +333,7 @@ Failure Session::sync() {
     state_->start_timer();
     // Only now, since starting the timer makes the engine forget an interrupt.
     if (state_->activity.is_terminated()) throw state_->activity.termination_error();
+    if (state_->block.is_lost() && has_only_read_) return state_->block.rollback();
     state_->block.commit({.ends_request = true});
   });
 }
@@ -364,6 +373,10 @@ bool Session::open_failed_block() {
 void Session::end_failed_block() {
   CHECK(state_->block.has_failed());
   state_->block.rollback();
+}
+
+bool Session::has_lost_implicit_effects() const {
+  return state_->block.is_lost() && !state_->block.is_explicit() && !has_only_read_;
 }
 
 void Session::end_preparation() {

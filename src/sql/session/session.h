@@ -205,7 +205,9 @@ class Session {
   bool is_in_transaction() const;
   // Whether prepare() has begun the transaction, and nothing else has happened in it.
   bool has_only_prepared() const { return has_only_prepared_ && is_in_transaction(); }
-  // Ends such a transaction. The statements stay, and the time that they took no longer counts toward a
+  // Whether an implicit transaction is lost, and its Sync could not succeed (TL4 in transaction_loss.h).
+  bool has_lost_implicit_effects() const;
+  // Ends a transaction that has only prepared. The statements stay, and the time that they took no longer counts toward a
   // timeout.
   void end_preparation();
 
@@ -236,6 +238,7 @@ class Session {
 
   std::unique_ptr<SessionState> state_;
   bool has_only_prepared_ = false;
+  bool has_only_read_ = false;  // Of an implicit transaction. Its commit would then have no effect.
   bool is_amid_request_ = false;
   bool is_shown_idle_ = false;
   io::Instant fetch_submitted_at_;
