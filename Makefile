@@ -9,7 +9,7 @@ PYTEST = $(PYTHON) -m pytest test -q -n $(WORKERS) --junit-xml '$(RESULTS)'
 .NOTPARALLEL:
 .PHONY: all bench chaos demo demo-zones lists profile package packages all-packages simulate fuzz clean
 .PHONY: test check sanitize lint quick-lint tidy programs address-programs thread-programs
-.PHONY: unit-test simulation-test address-test thread-test cluster-test differential-test gateway-test timing-test cluster-check
+.PHONY: unit-test simulation-test address-test thread-test cluster-test differential-test gateway-test driver-test timing-test cluster-check
 
 all: build/build.ninja
 	ninja -C build -j$(JOBS) spillway
@@ -89,6 +89,10 @@ differential-test: programs
 # The tests of clients and the differential tests once more, through a gateway.
 gateway-test: programs
 	THROUGH_GATEWAY=1 $(subst pytest test,pytest test/clients test/differential,$(PYTEST)) --dist loadfile -m 'not timing'
+
+# Stock drivers meet a failover and an outage at every place between two of their messages. `make test` takes a sample.
+driver-test: programs
+	EVERY_PLACE=1 $(subst pytest test,pytest test/clients/test_drivers_under_faults.py,$(PYTEST))
 
 cluster-check: programs
 	$(PYTEST) -m 'not timing and not slow'

@@ -28,7 +28,8 @@ def test_requests_that_arrive_with_the_end_of_a_copy_are_answered(dsn, connectio
 
 def test_a_session_is_active_while_its_sync_waits_for_a_lock(dsn, connection):
     connection.execute("""CREATE TABLE entry (id int);
-        CREATE OR REPLACE FUNCTION queue_up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+        CREATE OR REPLACE FUNCTION queue_up() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
         CREATE CONSTRAINT TRIGGER queue_up AFTER INSERT ON entry DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION queue_up();
         SELECT pg_advisory_lock(1)""")
     with Raw(dsn) as client:

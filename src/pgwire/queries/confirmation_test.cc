@@ -480,11 +480,11 @@ TEST(Confirmation, ACommitFailsAloudIfARefusalHasTakenItsSavepoints) {
   }
 }
 
-TEST(Confirmation, WithoutSavepointsACommitAfterARefusalIsThatOfAnyFailedBlock) {
+TEST(Confirmation, SoDoesOneWithoutSavepoints) {
   with_table([](TestServer& server, TestClient& client) {
     client.query("BEGIN; SAVEPOINT s; COMMIT; BEGIN");
     EXPECT_EQ(refused(server, client, query_message("SELECT 1")), "E(ERROR 53000) Z(E)");
-    EXPECT_EQ(client.query("COMMIT"), "C(ROLLBACK) Z(I)");
+    EXPECT_EQ(client.query("COMMIT"), "E(ERROR 53000) Z(I)");
   });
 }
 

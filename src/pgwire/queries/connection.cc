@@ -21,12 +21,6 @@ constexpr std::chrono::milliseconds patience_after_parse = std::chrono::seconds(
 // libpq takes one that ends in answer to a Sync for open until it is next used. It notices an earlier end at once.
 constexpr std::chrono::milliseconds patience_after_loss(500);
 
-// Only then is its text read, which is seldom in the processor's cache.
-static bool is_housekeeping(const sql::Statement& statement) {
-  return dependency_of_planning(statement) == sql::Dependency::none &&
-         sql::kind_of_statement(statement.text()) == sql::StatementKind::housekeeping;
-}
-
 Connection::Connection(Transport& transport, AcknowledgementQueue& acknowledgements, sql::Engine& engine,
                        sql::Settings settings, CancelKey key)
     : transport_(transport),
@@ -79,7 +73,7 @@ bool Connection::serve_request() {
     }
     has_left_ = message->type == 'X';
     if (has_left_) return false;
-    if (is_exposed_to_refusal() && begins_housekeeping(*message)) send_answers();
+    if (is_exposed_to_refusal() && waits_for_earlier_answers(*message)) send_answers();
     if (has_ended()) return false;
     const bool has_ended_request = handle(*message);
     if (responder_.has_received()) [[unlikely]] {
@@ -216,7 +210,7 @@ bool Connection::run_pipeline() {
 
 void Connection::run_records(PipelineRunner& runner) {
   while (runner.has_next() && !has_ended() && settings_.client_encoding() == nullptr) {
-    if (is_exposed_to_refusal() && is_housekeeping(runner.next_statement())) [[unlikely]] {
+    if (is_exposed_to_refusal() && waits_for_earlier_answers(runner.next_statement())) [[unlikely]] {
       send_answers();
       continue;
     }
@@ -232,17 +226,25 @@ void Connection::run_records(PipelineRunner& runner) {
 // A refusal of earlier requests would undo a SET or a DEALLOCATE that ran now, and the driver would hide the error.
 // So those wait for the earlier answers. Within a block they need not, since its work has failed before them.
 bool Connection::is_exposed_to_refusal() const {
-  return !is_amid_request_ && responder_.deferred().may_be_refused() && !session_.is_in_transaction();
+  return !is_amid_request_ && responder_.deferred().may_be_refused();
 }
 
-bool Connection::begins_housekeeping(const Message& message) const {
+bool Connection::waits_for_earlier_answers(const sql::Statement& statement) const {
+  // Only then is its text read, which is seldom in the processor's cache.
+  return dependency_of_planning(statement) == sql::Dependency::none && !session_.is_in_transaction() &&
+         sql::kind_of_statement(statement.text()) == sql::StatementKind::housekeeping;
+}
+
+bool Connection::waits_for_earlier_answers(const Message& message) const {
+  if (message.type == 'C') return true;  // It cannot fail in PostgreSQL, so no Sync need follow it.
+  if (session_.is_in_transaction()) return false;
   const Bytes after_name =
       message.body.substr(std::min(message.body.find('\0'), message.body.size() - 1) + 1);
   if (message.type == 'B') {
     const auto* statement = prepared_.statement(after_name.substr(0, after_name.find('\0')));
-    return statement != nullptr && is_housekeeping(**statement);
+    return statement != nullptr && waits_for_earlier_answers(**statement);
   }
-  if (message.type != 'P' && message.type != 'Q') return message.type == 'C';
+  if (message.type != 'P' && message.type != 'Q') return false;
   const Bytes text = message.type == 'P' ? after_name : message.body;
   return sql::kind_of_statement(text.substr(0, text.find('\0'))) == sql::StatementKind::housekeeping;
 }

@@ -76,7 +76,8 @@ class Connection {
   bool run_pipeline();
   void run_records(PipelineRunner& runner);
   bool is_exposed_to_refusal() const;
-  bool begins_housekeeping(const Message& message) const;
+  bool waits_for_earlier_answers(const sql::Statement& statement) const;
+  bool waits_for_earlier_answers(const Message& message) const;
   size_t lookahead() const;
   // True if the message has ended a request.
   bool handle(const Message& message);

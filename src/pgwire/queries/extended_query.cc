@@ -80,6 +80,7 @@ sql::Failure ExtendedQuery::bind(Bytes body) {
   if (!has_memory_to_decode(body)) return std::make_unique<sql::SqlError>(sql::out_of_memory_error());
   BindRequest request;
   if (!request.decode(body)) return malformed("Bind");
+  if (prepared_.is_unannounced(request.statement)) prepared_.announce(request.statement);
   const std::shared_ptr<sql::Statement>* statement = nullptr;
   if (sql::Failure failed = find_statement(request.statement, statement)) return failed;
   if (sql::Failure failed = check_bindable(request, **statement)) return failed;

@@ -172,6 +172,17 @@ TEST(LostTransactions, AnOutageRefusesNoHousekeeping) {
   }
 }
 
+TEST(LostTransactions, NorTheSavepointThatComesBeforeAStatementInOneQuery) {
+  with_table([](Scene& scene) {
+    ask(scene.direct, half_a_payment);
+    scene.begin_outage();
+    EXPECT_EQ(ask(scene.direct, "RELEASE s; SAVEPOINT s; TABLE t; SAVEPOINT later"),
+              "C(RELEASE) C(SAVEPOINT) E(ERROR 53000) Z(E)");
+    scene.end_outage();
+    EXPECT_EQ(ask(scene.direct, "ROLLBACK TO s"), "E(ERROR 53000) Z(E)");
+  });
+}
+
 TEST(LostTransactions, APoolsResetTakesEffectInAnOutageEvenBehindARefusedRequest) {
   const std::string reset = "SET search_path = public";
   for (const std::string& messages : {query_message(reset), run_message(reset) + sync_message,
@@ -208,6 +219,32 @@ TEST(LostTransactions, ABlockThatOpenedBehindARefusedRequestLooksSoundUntilItDoe
     scene.end_outage();
     EXPECT_EQ(ask(scene.direct, "DEALLOCATE ALL"), "C(DEALLOCATE ALL) Z(T)");
     EXPECT_EQ(ask(scene.direct, "COMMIT"), "E(ERROR 53000) Z(I)");
+  });
+}
+
+TEST(LostTransactions, AQueryBehindACloseIsAnsweredWithoutASync) {
+  for (const std::string_view before : {"SELECT 1", "BEGIN"}) {
+    with_table([&](Scene& scene) {
+      ask(scene.direct, before);
+      scene.begin_outage();
+      const std::string read = query_message("TABLE t");
+      EXPECT_THAT(answer_to(scene.direct, read + frame('C', std::string("Sold") + '\0') + read),
+                  HasSubstr("E(ERROR 53000) Z("));
+      scene.end_outage();
+      EXPECT_THAT(scene.direct.replies(10s), testing::AllOf(testing::StartsWith("3 "), HasSubstr("Z(")));
+    });
+  }
+}
+
+TEST(LostTransactions, AStatementThatIsUsedAfterItsParseWasRefusedOutlivesAFailover) {
+  with_table([](Scene& scene) {
+    const std::string use = bind_message("", "read") + execute_message() + sync_message;
+    scene.begin_outage();
+    EXPECT_EQ(answer_to(scene.client, parse_message("read", "TABLE t") + use), "E(ERROR 53000) Z(I)");
+    scene.end_outage();
+    EXPECT_EQ(answer_to(scene.client, use), "2 C(SELECT 0) Z(I)");
+    scene.gateway.fail_over();
+    EXPECT_EQ(answer_to(scene.client, use), "2 C(SELECT 0) Z(I)");
   });
 }
 

@@ -69,7 +69,7 @@ bool PipelineRunner::take_step(Bytes& messages, BindRequest& bind) {
     return false;
 
   const std::shared_ptr<sql::Statement>* const found = prepared_.statement(bind.statement);
-  if (found == nullptr) return false;
+  if (found == nullptr || prepared_.is_unannounced(bind.statement)) return false;
   sql::Statement& statement = **found;
   const sql::ResultColumns& columns = statement.columns();
   if (!statement.plan().needs_no_portal || statement.parameter_types().size() != bind.parameters.size() ||

@@ -122,6 +122,11 @@ void Prepared::note_refusal() {
   note_replies_sent(mark());
 }
 
+void Prepared::announce(std::string_view name) {
+  std::erase(unannounced_, name);
+  add_statement(name, *statement(name));
+}
+
 void Prepared::for_each_unsettled(
     absl::FunctionRef<void(std::string_view, const sql::Statement&)> visit) const {
   for (const Closing& closing : closings_) {

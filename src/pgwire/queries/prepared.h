@@ -65,7 +65,13 @@ class Prepared {
   // and some forget it. So the latest of these stay, but give way to another of the same name.
   // One that has replaced a statement which the client knew goes, or it would run in that one's place.
   void note_refusal();
-  // The statements that it might remove.
+  // Whether a statement has stayed so. A client that uses one takes it for prepared, so announce() puts it back
+  // into the profile, which is all that a gateway keeps.
+  bool is_unannounced(std::string_view name) const {
+    return !unannounced_.empty() && std::ranges::count(unannounced_, name) > 0;
+  }
+  void announce(std::string_view name);
+  // The statements that note_refusal() might remove.
   void for_each_unsettled(absl::FunctionRef<void(std::string_view, const sql::Statement&)> visit) const;
 
   // Null unless it was bound.

@@ -49,7 +49,7 @@ TEST(QueueTimeout, BeginSucceedsAndTheStatementAfterItIsRefused) {
   behind_a_crowd([](TestServer&, TestClient& late) {
     EXPECT_EQ(late.query("BEGIN"), "C(BEGIN) Z(T)");
     EXPECT_EQ(late.query(insert), "E(ERROR 53000) Z(E)");
-    EXPECT_EQ(late.query("COMMIT"), "C(ROLLBACK) Z(I)");
+    EXPECT_EQ(late.query("COMMIT"), "E(ERROR 53000) Z(I)");
 
     late.send(run_message("BEGIN") + run_message(insert) + run_message("COMMIT") + frame('S'));
     EXPECT_THAT(late.replies(), testing::EndsWith("C(BEGIN) E(ERROR 53000) Z(E)"));

@@ -61,8 +61,12 @@ sql::Failure Responder::confirm() {
   if (sql::Failure refusal = confirm_deferred()) return refusal;
   last_completion_.reset();
   refusal_ = session_->confirm(std::exchange(dependency_, Dependency::none));
-  if (refusal_) transport_.note_failure(*refusal_);
-  return refusal_ ? drop_replies() : nullptr;
+  if (!refusal_) {
+    bytes_to_keep_ = 0;
+    return nullptr;
+  }
+  transport_.note_failure(*refusal_);
+  return drop_replies();
 }
 
 sql::Failure Responder::confirm_deferred() {
@@ -85,7 +89,7 @@ sql::Failure Responder::confirm_deferred() {
 }
 
 sql::Failure Responder::drop_replies() {
-  replies_.clear();
+  replies_.cut_back_to(bytes_to_keep_);
   dependency_ = Dependency::none;
   last_completion_.reset();
   if (leaves_commit_in_doubt(*refusal_)) farewell_ = std::make_unique<sql::SqlError>(*refusal_);
@@ -100,6 +104,7 @@ void Responder::send_error(sql::Failure error) {
 sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
   if (leaves_commit_in_doubt(*error)) {
     replies_.clear();
+    bytes_to_keep_ = 0;
     farewell_ = std::move(error);
     return nullptr;
   }
@@ -115,7 +120,7 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
   }
   const Dependency dependency = refusal_ ? Dependency::none : dependency_of(*error);
   if (refusal_) {
-    CHECK(replies_.bytes().empty());  // O4.
+    CHECK(replies_.bytes().size() == bytes_to_keep_);  // O4.
     error = std::make_unique<sql::SqlError>(*refusal_);
     disown();
     session_->fail();
@@ -141,7 +146,8 @@ void Responder::disown() {
 void Responder::send_commit_error(sql::Failure error) {
   if (last_completion_) {
     const bool is_last_reply = last_completion_->end == replies_.bytes().size();
-    if (is_last_reply && is_refusal(*error)) replies_.cut_back_to(last_completion_->begin);
+    if (is_last_reply && is_refusal(*error))
+      replies_.cut_back_to(std::max(last_completion_->begin, bytes_to_keep_));
     return send_error(std::move(error));
   }
   if (is_refusal(*error)) return end(std::move(error));
@@ -171,6 +177,7 @@ void Responder::end_request() {
   const bool reports_settings = report_settings();
   reply(Dependency::none).ready_for_query(session_->status());
   last_completion_.reset();
+  bytes_to_keep_ = 0;
   deferred_.set_awaits_client(awaits_client);
   deferred_.add(std::exchange(dependency_, Dependency::none), reports_settings);
 }
@@ -285,6 +292,9 @@ void Responder::row(std::span<const sql::Value> values) {
 void Responder::complete(const sql::Completion& completion) {
   const size_t begin = replies_.bytes().size();
   reply(completion.dependency).command_complete(completion);
+  if (dependency_ == Dependency::none && completion.verb == "SAVEPOINT" && deferred_.empty() &&
+      &session_->profiles().present() == &session_->profiles().answered())
+    bytes_to_keep_ = replies_.bytes().size();  // O2.
   last_completion_ = {begin, replies_.bytes().size()};
 }
 

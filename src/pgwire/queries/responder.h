@@ -4,7 +4,9 @@
 //       which position. Replies leave only after a confirm() for them that began when they were all written
 //       (W1).
 //   O2. If that fails they are dropped, only the failure is reported, and nothing is left of what their
-//       statements did. If they may have included a commit, the connection ends instead (W2).
+//       statements did. If they may have included a commit, the connection ends instead (W2). Only
+//       those up to a leading SAVEPOINT stay. psqlODBC puts one before each statement, and if that seems to
+//       fail, it rolls the transaction back unasked, and lets the application go on in a new one.
 //   O3. No driver is left with a refusal as the only answer to its Sync. psycopg would wait for no
 //       ReadyForQuery, and take each later result for that of the statement before: INSERTs would raise, and
 //       be stored. So the refusal takes the place of the last statement's completion, or ends the connection.
@@ -145,6 +147,7 @@ class Responder final : public sql::Client {
   bool is_block_untold_ = false;  // No request of the open block has had that refusal for its answer.
   // These are about the replies that have not been sent.
   sql::Dependency dependency_ = sql::Dependency::none;
+  size_t bytes_to_keep_ = 0;  // O2.
   std::optional<ByteRange> last_completion_;
   sql::Failure farewell_;
 

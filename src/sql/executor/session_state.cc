@@ -254,7 +254,10 @@ void SessionState::require_fresh(const Plan& plan) const {
 
 void SessionState::require_runnable(const Plan& plan) const {
   require_fresh(plan);
-  if (!plan.frees_memory && is_out_of_memory(grace_between_statements_bytes)) throw out_of_memory_error();
+  if (!plan.frees_memory && (!is_memory_waived || block.is_in_function())) {
+    if (is_out_of_memory(grace_between_statements_bytes)) throw out_of_memory_error();
+    end_of_allowance = 0;
+  }
   if (!block.has_failed() || plan.ends_failed_block || block.has_untold_loss()) return;
   fail(sqlstate::in_failed_sql_transaction,
        "current transaction is aborted, commands ignored until end of transaction block");

@@ -160,7 +160,8 @@ class SessionState final : public FunctionHost {
   std::map<std::string, std::shared_ptr<PreparedQuery>, std::less<>> prepared_queries;
   // Its answer depends on the stored roles, and no statement that does work has followed to carry a refusal.
   bool has_unanswered_set_role = false;
-  bool is_memory_waived = false;  // sql/session/memory_waiver.h.
+  bool is_memory_waived = false;        // sql/session/memory_waiver.h.
+  mutable size_t end_of_allowance = 0;  // Likewise. Zero until housekeeping asks for it.
 
  private:
   const Namespace* namespace_named(std::string_view name) const;

@@ -189,7 +189,8 @@ void TransactionBlock::disown(const SqlError& refusal) {
 }
 
 void TransactionBlock::roll_back_instead_of_commit() {
-  const std::optional<SqlError> error = loss_ ? loss_->error_of_commit(has_had_savepoints_) : std::nullopt;
+  const std::optional<SqlError> error =
+      loss_ ? std::optional(loss_->error_of_commit(has_had_savepoints_)) : std::nullopt;
   rollback();
   if (error) throw *error;
 }

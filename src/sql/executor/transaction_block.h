@@ -168,7 +168,7 @@ class TransactionBlock {
   }
   // Until the next statement begins, an error does not count as telling the application of a loss.
   void set_error_may_be_hidden(bool may_be) { error_may_be_hidden_ = may_be; }
-  // For COMMIT, if it has failed or is lost. It rolls back, and fails if the client might not expect that (TL3).
+  // For COMMIT, if it has failed or is lost. It rolls back, and then fails if it was lost (TL3).
   void roll_back_instead_of_commit();
   bool has_lost_implicit_commit() const { return has_lost_implicit_commit_; }  // TL4.
   void note_refusal() { is_refused_ = true; }                                  // B4.

@@ -6,12 +6,12 @@
 //        and housekeeping succeeds.
 //   TL2. No savepoint or exception block saves the transaction. ROLLBACK TO fails, and since drivers hide that
 //        too, the next statement that does work gets the error again.
-//   TL3. COMMIT fails aloud, unless the application has had the error and cannot believe that it got over it.
+//   TL3. COMMIT always fails. Most drivers take the tag ROLLBACK for success, and some hide the error of a query of
+//        their own.
 //   TL4. If an implicit transaction comes to its commit untold, the connection ends, since the error would answer
 //        a lone Sync or housekeeping. The Sync of one that has only read succeeds.
 #pragma once
 
-#include <optional>
 #include <utility>
 
 #include "sql/state/client.h"
@@ -31,10 +31,12 @@ inline bool is_of_lost_session(const SqlError& error) {
          error.message == lost_transaction_error().message;
 }
 
-// Whether the error came from outside, so that the same request may well have succeeded a moment earlier.
+// Whether the error came from the server's state or limits, or from outside, and not from what the request says.
 inline bool is_imposed(const SqlError& error) {
-  return is_of_lost_session(error) || (!error.raised_code && (error.state.code.starts_with("53") ||
-                                                              error.state == sqlstate::query_canceled));
+  return is_of_lost_session(error) ||
+         (!error.raised_code &&
+          (error.state.code.starts_with("53") || error.state == sqlstate::program_limit_exceeded ||
+           error.state == sqlstate::query_canceled));
 }
 
 class TransactionLoss {
@@ -53,14 +55,15 @@ class TransactionLoss {
     error = cause_;
     is_told_ = !may_be_hidden;
   }
-  // TL3. Nothing if COMMIT may answer ROLLBACK, as it does in any failed block.
-  std::optional<SqlError> error_of_commit(bool has_had_savepoints) const {
+  // TL3.
+  SqlError error_of_commit(bool has_had_savepoints) const {
     if (is_of_lost_session(cause_)) return cause_;
-    if (has_had_savepoints) {
-      return SqlError(sqlstate::insufficient_resources,
-                      "the transaction was rolled back, since an earlier refusal had taken its savepoints");
-    }
-    return is_told_ ? std::nullopt : std::optional(cause_);
+    SqlError error(sqlstate::insufficient_resources,
+                   has_had_savepoints
+                       ? "the transaction was rolled back, since an earlier refusal had taken its savepoints"
+                       : "the transaction was rolled back, since it had been refused");
+    error.detail = cause_.message;
+    return error;
   }
 
  private:

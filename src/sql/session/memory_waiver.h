@@ -3,6 +3,8 @@
 // granted. Parsing and planning them takes memory too, and so
 // may taking in another session's DDL. While a MemoryWaiver applies, none of that is refused. It applies only
 // to short texts without parameters, so what they can take is bounded.
+// Other housekeeping, such as SET and SAVEPOINT, keeps what it takes, and drivers hide its errors. It has a waiver
+// until it has taken a small allowance since the connection was last found within its share.
 #pragma once
 
 #include <string_view>
@@ -17,7 +19,13 @@ namespace spillway::sql {
 class MemoryWaiver {
  public:
   // Judges by the first word, for a text that is not parsed yet.
-  static bool is_for(std::string_view text);
+  static bool is_for(SessionState& session, std::string_view text);
+  static bool is_for(SessionState& session, const Statement& statement) {
+    const Plan& plan = statement.plan();
+    return statement.has_memory_waiver() ||
+           (!plan.is_query && plan.tables.empty() && plan.parameter_types.empty() &&
+            is_for(session, statement.text()));
+  }
 
   MemoryWaiver(SessionState& session, bool applies)
       : session_(session),

@@ -183,6 +183,23 @@ TEST(Refusal, LeavesNoSessionWithAPlanThatMissesAnotherSessionsChange) {
   });
 }
 
+// Drivers and pools would hide the error.
+TEST(Refusal, NeverStopsABeginOrALittleHousekeeping) {
+  with_engine([](TestEngine& engine) {
+    for (const std::string_view chore :
+         {"BEGIN", "SET search_path = x", "RESET ALL", "SAVEPOINT t", "RELEASE s"}) {
+      for (const bool is_prepared : {false, true}) {
+        for_each_refusal([&](Refusing refusing) {
+          TestSession sql(engine);
+          if (chore != "BEGIN") sql.must("BEGIN; SAVEPOINT s");
+          EXPECT_EQ(refusing([&] { return is_prepared ? sql.call(sql.prepare(chore)) : sql(chore); }),
+                    chore.substr(0, chore.find(' ')));
+        });
+      }
+    }
+  });
+}
+
 TEST(Refusal, NeverStopsATransactionFromEnding) {
   with_engine([](TestEngine& engine) {
     for (const std::string_view end : {"ROLLBACK", "ROLLBACK TO s", "COMMIT"}) {

@@ -116,7 +116,7 @@ Failure Session::guarded(Action action) {
 template <typename Action>
 Failure Session::step_of(const Statement& statement, Action action) {
   return guarded([&] {
-    const MemoryWaiver waiver(*state_, statement.has_memory_waiver());
+    const MemoryWaiver waiver(*state_, MemoryWaiver::is_for(*state_, statement));
     const Plan& plan = statement.plan();
     state_->require_runnable(plan);
     state_->activity.lend_query(statement.text());
@@ -194,7 +194,7 @@ Failure Session::prepare_with(std::string_view text, bool has_parameter_types,
   const absl::Cleanup forget_text = [this] { state_->activity.set_statement({}); };
   return guarded([&] {
     has_only_prepared_ = had_only_prepared || !is_in_transaction();
-    const MemoryWaiver waiver(*state_, !has_parameter_types && MemoryWaiver::is_for(text));
+    const MemoryWaiver waiver(*state_, !has_parameter_types && MemoryWaiver::is_for(*state_, text));
     state_->activity.show_query(text);
     state_->begin_statement(text);
     state_->plan_and_lock([&]() -> const Plan& {

@@ -45,7 +45,7 @@ void SimpleQuery::split_and_check(std::string_view text) {
   // For "ROLLBACK TO s; RELEASE s". Prefetching computes what the later statements say, so it gets no waiver.
   constexpr size_t room_to_prefetch_bytes = 64 * KiB;
   const bool is_waived =
-      MemoryWaiver::is_for(text) &&
+      MemoryWaiver::is_for(session_, text) &&
       (is_out_of_memory(0) || !has_memory_for(room_to_prefetch_bytes, MemoryNeed::refusable));
   const MemoryWaiver waiver(session_, is_waived);
   split(text);
@@ -94,7 +94,7 @@ bool SimpleQuery::prefetch_if_cached(std::span<const std::string_view> pieces) {
 }
 
 void SimpleQuery::run_statement(std::string_view text, size_t index) {
-  const MemoryWaiver waiver(session_, MemoryWaiver::is_for(text));
+  const MemoryWaiver waiver(session_, MemoryWaiver::is_for(session_, text));
   session_.activity.set_statement(text);
   session_.begin_statement(text, index == 0 ? SessionState::Message::next : SessionState::Message::same);
   const bool is_last = index + 1 >= pieces_.size();
