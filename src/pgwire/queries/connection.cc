@@ -37,7 +37,7 @@ Connection::Connection(Transport& transport, AcknowledgementQueue& acknowledgeme
 void Connection::skip_to_sync(sql::Failure failed, const auto&... step) {
   skipping_to_sync_ = true;
   if (!skipped_ && sql::is_imposed(*failed))
-    skipped_ = std::make_unique<SkippedMessages>(session_, prepared_);
+    skipped_ = std::make_unique<SkippedMessages>(session_, prepared_, failed.get());
   if (skipped_) (skipped_->note(step), ...);
   responder_.send_error(std::move(failed));
   transport_.note_progress();
@@ -47,8 +47,7 @@ void Connection::greet() {
   if (!resumed_) responder_.reply(sql::Dependency::log).cancel_key(key_);
   if (!resumed_ || resumed_->owes_ready) responder_.send_ready();
   skipping_to_sync_ = resumed_ && resumed_->skips_to_sync;
-  if (skipping_to_sync_)
-    skipped_ = std::make_unique<SkippedMessages>(session_, prepared_);  // Why is not known.
+  if (skipping_to_sync_) skipped_ = std::make_unique<SkippedMessages>(session_, prepared_, nullptr);
   transport_.note_progress();
 }
 

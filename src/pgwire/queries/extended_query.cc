@@ -46,6 +46,13 @@ sql::Failure check_room_for_a_name(const Prepared& prepared, const sql::Statemen
 }  // namespace
 
 sql::Failure ExtendedQuery::parse(Bytes body) {
+  Dependency dependency{};
+  if (sql::Failure failed = prepare(body, dependency)) return failed;
+  responder_.reply(dependency).empty_reply(EmptyReply::parse_complete);
+  return nullptr;
+}
+
+sql::Failure ExtendedQuery::prepare(Bytes body, Dependency& dependency) {
   if (!has_memory_to_decode(body)) return std::make_unique<sql::SqlError>(sql::out_of_memory_error());
   ParseRequest request;
   if (!request.decode(body)) return malformed("Parse");
@@ -70,9 +77,8 @@ sql::Failure ExtendedQuery::parse(Bytes body) {
   if (!request.statement.empty()) {
     if (sql::Failure refusal = check_room_for_a_name(prepared_, *statement)) return refusal;
   }
-  const Dependency dependency = dependency_of_planning(*statement);
+  dependency = dependency_of_planning(*statement);
   prepared_.add_statement(request.statement, std::move(statement));
-  responder_.reply(dependency).empty_reply(EmptyReply::parse_complete);
   return nullptr;
 }
 
@@ -111,7 +117,15 @@ sql::Failure ExtendedQuery::find_statement(std::string_view name,
   if (statement != nullptr) return nullptr;
   const sql::StatementDefinition* const definition =
       name.empty() ? prepared_.unnamed().get() : prepared_.definition(name);
-  if (definition == nullptr) return no_such_statement(name);
+  if (definition == nullptr) {
+    const std::optional<std::string> parse = prepared_.skipped_parse(name);
+    if (!parse) return no_such_statement(name);
+    Dependency dependency{};  // The reply to the message that uses it has as much.
+    sql::Failure failed = prepare(*parse, dependency);
+    if (failed) prepared_.keep_skipped_parse(name, *parse);
+    statement = prepared_.statement(name);
+    return failed;
+  }
   std::shared_ptr<sql::Statement> fresh;
   if (sql::Failure failed = session_.prepare(*definition, fresh)) return failed;
   prepared_.cache(name, std::move(fresh));

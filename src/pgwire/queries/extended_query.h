@@ -19,6 +19,7 @@ class ExtendedQuery {
   [[nodiscard]] sql::Failure close(Bytes body);
 
  private:
+  sql::Failure prepare(Bytes body, sql::Dependency& dependency);
   sql::Failure find_statement(std::string_view name, const std::shared_ptr<sql::Statement>*& statement);
   sql::Failure check_bindable(const BindRequest& request, const sql::Statement& statement);
   sql::Failure describe_statement(std::string_view name);

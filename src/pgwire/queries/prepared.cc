@@ -70,6 +70,7 @@ bool Prepared::remove(std::string_view name) {
     return was_cached;
   }
   std::erase(unannounced_, name);
+  std::erase_if(skipped_parses_, [&](const std::string& body) { return body.c_str() == name; });
   if (!named().contains(name)) return false;
   profiles_.change([&](sql::SessionProfile& next) { next.parsed.erase(name); });
   return true;
@@ -83,13 +84,14 @@ void Prepared::close_statement(std::string_view name) {
 }
 
 bool Prepared::deallocate(std::string_view name) {
-  const bool was_cached = statements_.contains(name);
+  const bool was_cached = statements_.contains(name) || skipped_parse(name);
   return remove(name) || was_cached;
 }
 
 void Prepared::deallocate_all() {
   ++version_;
   unannounced_.clear();
+  skipped_parses_.clear();
   absl::erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
   if (!named().empty()) profiles_.change([](sql::SessionProfile& next) { next.parsed = {}; });
 }
@@ -125,6 +127,25 @@ void Prepared::note_refusal() {
 void Prepared::announce(std::string_view name) {
   std::erase(unannounced_, name);
   add_statement(name, *statement(name));
+}
+
+void Prepared::keep_skipped_parse(std::string_view name, Bytes body) {
+  constexpr size_t most_bytes = 16 * KiB;
+  if (name.empty() || named().contains(name) || body.size() > most_bytes) return;
+  remove(name);
+  skipped_parses_.emplace_back(body);
+  size_t bytes = 0;
+  for (const std::string& kept : skipped_parses_) bytes += sizeof(kept) + kept.size();
+  auto end = skipped_parses_.begin();
+  for (; bytes > most_bytes; ++end) bytes -= sizeof(*end) + end->size();
+  skipped_parses_.erase(skipped_parses_.begin(), end);
+}
+
+std::optional<std::string> Prepared::skipped_parse(std::string_view name) const {
+  for (const std::string& body : skipped_parses_) {
+    if (body.c_str() == name) return body;
+  }
+  return std::nullopt;
 }
 
 void Prepared::for_each_unsettled(

@@ -71,6 +71,9 @@ class Prepared {
     return !unannounced_.empty() && std::ranges::count(unannounced_, name) > 0;
   }
   void announce(std::string_view name);
+  // The latest of these stay too, as the bodies of their messages, and are parsed when they are first used.
+  void keep_skipped_parse(std::string_view name, Bytes body);
+  std::optional<std::string> skipped_parse(std::string_view name) const;
   // The statements that note_refusal() might remove.
   void for_each_unsettled(absl::FunctionRef<void(std::string_view, const sql::Statement&)> visit) const;
 
@@ -119,6 +122,7 @@ class Prepared {
   size_t settled_closings_ = 0;
   std::set<std::string> closed_unheard_;  // The client may go on using these names.
   std::vector<std::string> unannounced_;  // Those of statements_ that are not in the profile, oldest first.
+  std::vector<std::string> skipped_parses_;  // Oldest first. Each begins with its name and a zero.
 };
 
 }  // namespace spillway::pgwire

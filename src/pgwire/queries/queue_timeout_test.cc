@@ -78,7 +78,26 @@ TEST(QueueTimeout, ARefusalTakesNoBeginAway) {
   }
 }
 
-TEST(QueueTimeout, NorDoesACancelRequestThatComesDuringTheWait) {
+TEST(QueueTimeout, AStatementWhoseParseWasRefusedMayBeUsedPreparedAgainOrDeallocated) {
+  behind_a_crowd([](TestServer&, TestClient& late) {
+    const auto answer = [&](const std::string& messages) {
+      late.send(messages + frame('S'));
+      return late.replies();
+    };
+    const auto use = [](std::string_view name) { return bind_message("", name) + execute_message(); };
+    EXPECT_EQ(answer(parse_message("a", "SELECT 1") + parse_message("b", "SELECT 2") +
+                     parse_message("c", "SELECT 3")),
+              "E(ERROR 53000) Z(I)");
+    EXPECT_EQ(answer(use("a")), "E(ERROR 53000) Z(I)");
+    late.query("SET queue_timeout = 0");
+    EXPECT_EQ(answer(use("a")), "2 D(1) C(SELECT 1) Z(I)");
+    EXPECT_EQ(answer(parse_message("b", "SELECT 7") + use("b")), "1 2 D(7) C(SELECT 1) Z(I)");
+    EXPECT_EQ(late.query("DEALLOCATE c"), "C(DEALLOCATE) Z(I)");
+    EXPECT_EQ(answer(use("c")), "E(ERROR 26000) Z(I)");
+  });
+}
+
+TEST(QueueTimeout, ACancelRequestThatComesDuringTheWaitTakesNoBeginAway) {
   behind_a_crowd([](TestServer& server, TestClient& late) {
     late.query("SET queue_timeout = 0");
     server.network->set_short_reads(false);

@@ -1,6 +1,7 @@
 #include "pgwire/queries/skipped_messages.h"
 
 #include "sql/executor/statement_kind.h"
+#include "sql/executor/transaction_loss.h"
 
 namespace spillway::pgwire {
 namespace {
@@ -22,8 +23,11 @@ std::optional<bool> effect_of_prepared(std::string_view text) {
 
 }  // namespace
 
-SkippedMessages::SkippedMessages(sql::Session& session, Prepared& prepared)
-    : session_(session), prepared_(prepared) {
+SkippedMessages::SkippedMessages(sql::Session& session, Prepared& prepared, const sql::SqlError* failure)
+    : session_(session),
+      prepared_(prepared),
+      keeps_parses_(failure != nullptr &&
+                    (sql::refuses_transaction(*failure) || sql::is_of_lost_session(*failure))) {
   prepared.for_each_unsettled([&](std::string_view name, const sql::Statement& statement) {
     remember(statements_, name, effect_of_prepared(statement.text()), std::nullopt);
   });
@@ -34,6 +38,7 @@ void SkippedMessages::note(const Message& message) {
   const std::string_view name = take_name(body);
   switch (message.type) {
     case 'P':
+      if (keeps_parses_) prepared_.keep_skipped_parse(name, message.body);  // SM2.
       return remember(statements_, name, effect_of_prepared(take_name(body)), effect_of_statement(name));
     case 'B':
       return remember(portals_, name, effect_of_statement(take_name(body)), effect_of_portal(name));
@@ -54,7 +59,10 @@ SkippedMessages::Effect SkippedMessages::effect_of_statement(std::string_view na
   if (const auto* statement = prepared_.statement(name)) return effect_of_prepared((*statement)->text());
   const sql::StatementDefinition* definition =
       name.empty() ? prepared_.unnamed().get() : prepared_.definition(name);
-  return definition == nullptr ? std::nullopt : effect_of_prepared(definition->text);
+  if (definition != nullptr) return effect_of_prepared(definition->text);
+  const std::optional<std::string> parse = prepared_.skipped_parse(name);
+  return parse && parse->size() > name.size() ? effect_of_prepared(parse->c_str() + name.size() + 1)
+                                              : std::nullopt;
 }
 
 SkippedMessages::Effect SkippedMessages::effect_of_portal(std::string_view name) const {

@@ -2,10 +2,11 @@
 // may have BEGIN, INSERT and ROLLBACK in flight, each with a Sync of its own. Were the BEGIN simply skipped, the
 // INSERT would commit by itself.
 //   SM1. If the messages that do not run would have left a transaction block open, a failed one is.
+//   SM2. A named statement whose Parse a refusal or a loss has kept from running may be used all the same. psycopg
+//        takes one for prepared as soon as it has sent that.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <map>
 #include <optional>
 
 #include "pgwire/queries/prepared.h"
@@ -15,8 +16,8 @@ namespace spillway::pgwire {
 
 class SkippedMessages {
  public:
-  // Before the failure is sent, since a refusal may take statements away.
-  SkippedMessages(sql::Session& session, Prepared& prepared);
+  // Before the failure is sent, since a refusal may take statements away. It is null if it is not known.
+  SkippedMessages(sql::Session& session, Prepared& prepared, const sql::SqlError* failure);
 
   // For the one that has failed, and each that is skipped.
   void note(const Message& message);
@@ -25,7 +26,7 @@ class SkippedMessages {
  private:
   using Effect = std::optional<bool>;  // As leaves_block_open() gives it.
   // By the hash of a name. It holds only the names that open or end a block, or that hide such a one.
-  using Effects = absl::flat_hash_map<size_t, Effect>;
+  using Effects = std::map<size_t, Effect>;
 
   Effect effect_of_statement(std::string_view name) const;
   Effect effect_of_portal(std::string_view name) const;
@@ -34,6 +35,7 @@ class SkippedMessages {
 
   sql::Session& session_;
   Prepared& prepared_;
+  const bool keeps_parses_;
   Effects statements_;
   Effects portals_;
   bool has_opened_block_ = false;
