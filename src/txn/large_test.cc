@@ -259,6 +259,24 @@ TEST_F(Large, ARestoredDatabaseGivesNoNewTreeTheIdOfAnOldOne) {
   });
 }
 
+TEST_F(Large, NorThatOfOneWhichAnEarlierPrimaryHasDropped) {
+  tell([&] {
+    for (int failovers = 0; failovers < 5; ++failovers) database().recover();
+    std::set<TreeId> given = {commit_new_tree()};
+    database().restore();
+    for (int primaries = 0; primaries < 20; ++primaries) {
+      const TreeId tree = commit_new_tree();
+      EXPECT_TRUE(given.insert(tree).second) << primaries;
+      {
+        Client user = client();
+        ASSERT_OK(user.start().drop_tree(tree));
+        ASSERT_OK(user.commit());
+      }
+      database().recover();
+    }
+  });
+}
+
 TEST_F(Large, TreesComeAndGoWithTheirTransactions) {
   tell([&] {
     const uint64_t empty_bytes = data_bytes();

@@ -6,6 +6,7 @@
 //                                   root
 //   Tree id, an overlay's root (4)  The overlay's generation (8). Before 0.3.0, nothing
 //   Zero (8), f                     The list's format, 2
+//   Zero, i                         In a restored cluster, the upper half of the latest tree ids (4)
 //   Zero, s                         done, once no page of generation zero is outside its tree
 //   Zero, r                         The tree id and the key up to which the upgrade has compared tables and
 //                                   indexes, or done
@@ -95,7 +96,6 @@ Result<std::vector<CatalogEntry>> read_entries(btree::Forest& forest, page::KeyS
   return decoded;
 }
 
-// Each primary numbers its trees from its own epoch, so no counter needs to be stored.
 Catalog::Catalog(btree::Forest& forest, Epoch epoch, bool guards_first_tree)
     : forest_(forest),
       guards_first_tree_(guards_first_tree),
@@ -121,8 +121,15 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
     entries.push_back({first_tree, root, false});
   }
   RETURN_IF_ERROR(check_entries(entries));
-  // A cluster that was restored from a backup counts its epochs from the beginning again.
-  next_id_ = std::max(next_id_.load(), raw(entries.back().tree) + 1);
+  ASSIGN_OR_RETURN(const std::string noted, read_note(Note::last_series, deadline));
+  const uint32_t last_series =
+      std::max<uint32_t>(raw(entries.back().tree) >> 32, Decoder(noted).get<uint32_t>());
+  if (last_series == UINT32_MAX) return error(Code::corrupt, "the catalog has no tree ids left");
+  if (last_series >= next_id_ >> 32) {
+    series_key_ = note_key(Note::last_series);
+    series_ = bytes_of(last_series + 1);
+    next_id_ = uint64_t{last_series + 1} << 32;
+  }
 
   Recovered recovered{.roots_in_use = {catalog_root}};
   for (const CatalogEntry& entry : entries) {
@@ -184,6 +191,11 @@ std::string Catalog::base_value(RootId root) const {
 }
 std::string Catalog::overlay_value(RootId root) const {
   return std::string(bytes_of(root == no_root ? page::Generation{} : forest_.generation_of(root)));
+}
+
+std::optional<btree::Mutation> Catalog::note_for_drops() const {
+  if (series_key_.empty()) return std::nullopt;
+  return btree::Mutation{catalog_root, series_key_, series_};
 }
 
 TreeHandle Catalog::find(TreeId id) const {

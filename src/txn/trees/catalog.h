@@ -48,6 +48,7 @@ enum class Note : char {
   format = 'f',  // The others must sort after it.
   // How far the upgrade of an earlier version's database has come.
   rows_compared = 'r',     // It ends as `indexes_current`. See sql/catalog/index_withdrawal.h.
+  last_series = 'i',       // See Catalog::note_for_drops().
   strays_freed = 's',      // It ends as `upgrade_done`.
   refusals = 'n',          // See txn/repair/refusals.h.
   unproven_release = 'u',  // It changes whenever a leaf is taken without proof (RL3 in txn/repair/release.h).
@@ -89,6 +90,10 @@ class Catalog {
   // The values of the entries for a tree that this primary has created.
   std::string base_value(RootId root) const;
   std::string overlay_value(RootId root) const;
+  // The upper half of a tree's id is its series, which is the epoch of the primary that made it. But a cluster that was
+  // restored counts its epochs from the beginning again. Then each primary takes the series after the last, and
+  // this note must go with every drop, so that the next one knows of it.
+  std::optional<btree::Mutation> note_for_drops() const;
 
   // Null if there is no such tree.
   TreeHandle find(TreeId id) const;
@@ -118,6 +123,8 @@ class Catalog {
   btree::Forest& forest_;
   const bool guards_first_tree_;
   std::atomic<uint64_t> next_id_;
+  std::string series_key_;  // Empty while the series is the epoch.
+  std::string series_;
   mutable Latch latch_;
   absl::flat_hash_map<TreeId, TreeHandle> trees_;
   std::array<WorkerCache, 64> worker_caches_;

@@ -184,6 +184,9 @@ void Committer::note_erasures(Lsn position) {
 // From here on readers ask the catalog, and so agree with the log whatever becomes of the commit.
 void Committer::announce_changes(Mutations& mutations) {
   std::ranges::sort(changes_, {}, [](const TreeChange& change) { return change.draft->tree->id(); });
+  if (std::ranges::count(changes_, no_root, &TreeChange::new_base) > 0) {
+    if (const auto note = context_.engine().catalog().note_for_drops()) mutations.push_back(*note);
+  }
   for (const TreeChange& change : changes_) {
     Tree& tree = *change.draft->tree;
     tree.unsettle();
