@@ -128,16 +128,18 @@ TEST(Workspace, AJoinByPrimaryKeyGoesOnWithoutRoomForAHashTable) {
 }
 
 TEST(Workspace, WhileOthersHaveTheMemoryASortSpillsAndAHashTableIsRefusedLater) {
-  with_engine([](TestEngine& engine) {
+  // Tables that are built at their first use stay charged to the session of whichever test that was.
+  const size_t of_earlier_tests = MemoryAccount::bytes_of_process();
+  with_engine([&](TestEngine& engine) {
     TestSession sql(engine);
     MemoryReservation others;
     {
       const ChargedTo nobody(nullptr);
-      others.resize(raw(MemoryNeed::refusable) - 8 * MiB);
+      others.resize(raw(MemoryNeed::refusable) - of_earlier_tests - 8 * MiB);
     }
     EXPECT_EQ(sql(fmt::format("SELECT n FROM {} ORDER BY n OFFSET 299999", scrambled(300'000))), "299999");
     EXPECT_EQ(sql(join_with(20'000)), "2");
-    others.resize(raw(MemoryNeed::vital) - 1 * MiB);
+    others.resize(raw(MemoryNeed::vital) - of_earlier_tests - 1 * MiB);
     EXPECT_EQ(sql(join_with(20'000)), "53200");
     EXPECT_EQ(sql("SELECT 1"), "1");
   });
