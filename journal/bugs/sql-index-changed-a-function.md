@@ -8,7 +8,7 @@
 
 **Fix:** `calls_an_overload` binds the body as a call would. Then CREATE INDEX gets `0A000`, as for any body that calls a user's function, and a query calls the function.
 
-**What remains:** An index that is older than the overload, or than this fix, goes on with the built-in function. Queries do not search it for the function's value, but a unique one judges by its own keys.
+**What remained:** An index that is older than the overload. See [sql-unique-index-and-later-overload.md](sql-unique-index-and-later-overload.md).
 
 **Test:** `test/differential/test_bindings.py`.
 

@@ -70,8 +70,14 @@ def test_no_old_row_breaks_a_rule_of_a_healthy_cluster(tmp_path):
                                   ("id = '3' breaks the generation expression", "UPDATE tip SET total = DEFAULT WHERE id = 3"),
                                   ("id = '4' breaks the domain", "DELETE FROM bonus")):
             eventually(lambda wanted=complaint: wanted in json.dumps(cluster.status()))
+            if "DEFAULT" in remedy:
+                for read in "SELECT total FROM tip WHERE id = 3", "SELECT t::text FROM tip t", "UPDATE tip SET rate = total":
+                    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match='generated column "total"'):
+                        shop.execute(read)
+                shop.execute("CREATE TABLE like_tip (LIKE tip INCLUDING ALL); SELECT id, rate FROM tip")
             shop.execute(remedy)
         wait_until_healthy(cluster)
+        assert shop.execute("SELECT total::text FROM tip WHERE id = 3 UNION SELECT total::text FROM like_tip").fetchall() == [("124.0",)]
         invalid = shop.execute("SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE NOT convalidated").fetchall()
         broken = [("duty", "below"), ("fee", "below"), ("fee_1", "below"), ("toll", "raises"), ("toll", "reads")]
         not_judged = [("counted", "counted_check"), ("duty", "duty_rate_check"), ("visit", "visit_check")]

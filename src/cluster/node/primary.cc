@@ -85,7 +85,7 @@ Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_pt
   tasks_.spawn(
       [&upgrade = engine_->repairs().upgrade()] {
         upgrade.run();
-        if (!io::is_cancelled()) upgrade.watch_unbound_names();
+        if (!io::is_cancelled()) upgrade.keep_notes();
       },
       io::StackSize::large);
   tasks_.spawn([this] { engine_->tend_change_feed(); }, io::StackSize::large);

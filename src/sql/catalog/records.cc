@@ -179,7 +179,8 @@ void fields(auto& io, MaybeConst<Rule> auto& rule) { io(rule.id, rule.name, rule
 
 // These end a record, which may also stop short of them.
 void later_fields(auto& io, MaybeConst<Table> auto& table) {
-  for (auto& column : table.columns) io(column.is_generated);
+  for (auto& column : table.columns)
+    io.in_one_byte(column.is_generated, column.is_outdated, column.is_unchecked);
   for (auto& index : table.indexes) io(index.equates_nulls);
   for (auto& key : table.foreign_keys) io(key.set_on_delete);
   for (auto& trigger : table.triggers) io(trigger.old_table, trigger.new_table);

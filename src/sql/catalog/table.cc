@@ -66,7 +66,7 @@ std::vector<TreeId> Table::trees() const {
 bool differ_only_in_names(const Table& one, const Table& other) {
   const auto rules_of = [](const Column& column) {
     return std::tuple(column.type, column.not_null, std::string_view(column.default_text), column.identity,
-                      column.identity_sequence, column.domain, column.is_generated);
+                      column.identity_sequence, column.domain, column.is_generated, column.is_outdated);
   };
   return one.trees() == other.trees() && one.fields == other.fields && one.triggers == other.triggers &&
          one.rules == other.rules && one.is_populated == other.is_populated &&

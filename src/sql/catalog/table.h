@@ -41,6 +41,9 @@ struct Column {
   ObjectId identity_sequence{};
   ObjectId domain{};          // Zero unless it was declared with one.
   bool is_generated = false;  // Then `default_text` computes it from the other columns.
+  // After an upgrade. See RU5 and RU3 in repair/rule_upgrade.h.
+  bool is_outdated = false;
+  bool is_unchecked = false;
 };
 
 // A place in the value of a stored row (sql/rows/row_format.h).

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/index_withdrawal.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/dependents.h"
 #include "sql/ddl/lookup.h"
@@ -185,6 +186,7 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   if (changes_kind || column.default_text == "NULL") spell_out_default(column);
   column.type = to;
   column.domain = retyped.domain;
+  column.is_unchecked = false;
   if (change.using_value != nullptr) lock_all_referenced(execution_.session(), *change.using_value, table_);
   // The sequence of a serial column keeps its own type, until ALTER SEQUENCE.
   if (column.identity != Identity::none)
@@ -197,6 +199,11 @@ void TableDraft::set_type(const ast::SetColumnType& change) {
   if (value == nullptr) {
     fail(sqlstate::datatype_mismatch, R"(column "{}" cannot be cast automatically to type {})", column.name,
          to_string(column.type.unmodified()));
+  }
+  for (uint32_t read = 0; read < old_->columns.size(); ++read) {
+    if (old_->columns[read].is_outdated &&
+        reads_column(*value, [&](uint32_t other) { return other == read; }))
+      fail_outdated_column(*old_, old_->columns[read]);
   }
   // Migration tools write USING c::type even where it says nothing.
   const Expression* operand = value;

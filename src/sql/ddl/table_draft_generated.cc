@@ -1,4 +1,5 @@
 // The methods of TableDraft for generated columns.
+#include "sql/catalog/index_withdrawal.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/references.h"
 #include "sql/ddl/lookup.h"
@@ -54,6 +55,8 @@ std::vector<std::string> TableDraft::columns_generated_from(std::string_view col
 
 void TableDraft::drop_expression(const ast::DropExpression& change) {
   Column& column = table_.columns[target_column(table_, change.column)];
+  if (column.is_outdated) fail_outdated_column(table_, column);  // Its values would pass for data.
+  column.is_unchecked &= column.domain != ObjectId{};
   if (std::exchange(column.is_generated, false)) return column.default_text.clear();
   if (change.if_exists) return;
   fail(sqlstate::object_not_in_prerequisite_state,

@@ -66,6 +66,7 @@ void TableDraft::inherit_column(const Column& column) {
   Column& copy = table_.columns.emplace_back(column);
   copy.identity = Identity::none;
   copy.identity_sequence = {};
+  copy.is_outdated = copy.is_unchecked = false;
   if (old_)
     origins_.push_back({.value = copy.is_generated ? generated_from_old_row(origins_.size())
                                                    : plan_default(copy, planner_)});

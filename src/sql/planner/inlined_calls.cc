@@ -92,6 +92,15 @@ bool calls_an_overload(const StoredFunction& function, const Plan& caller) {
   return trial.calls_functions;
 }
 
+bool is_misread(const Table& table, const Index& index, const Plan& caller) {
+  if (!index.is_unique() || index.is_simple()) return false;
+  return std::ranges::any_of(table.dependencies, [&](const ObjectDependency& each) {
+    const auto* function =
+        each.from.id == index.id ? caller.schema->find<StoredFunction>(each.on.id) : nullptr;
+    return function != nullptr && may_be_inlined(*function) && calls_an_overload(*function, caller);
+  });
+}
+
 bool is_used_by_index(const Schema& schema, const StoredFunction& function) {
   return std::ranges::any_of(schema.dependents_of(function.id), [&](const Object* dependent) {
     const auto* table = dependent->as<Table>();

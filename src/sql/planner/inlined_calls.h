@@ -14,6 +14,8 @@ bool may_be_inlined(const StoredFunction& function);
 // Whether a name in its body, such as lower, means a user's overload when `caller` calls it. Then the body
 // that an index would take in computes something else.
 bool calls_an_overload(const StoredFunction& function, const Plan& caller);
+// Whether it is unique and has taken in such a body, so that it would judge `caller`'s rows by other keys.
+bool is_misread(const Table& table, const Index& index, const Plan& caller);
 bool is_used_by_index(const Schema& schema, const StoredFunction& function);
 [[noreturn]] void refuse_function_in_index();
 

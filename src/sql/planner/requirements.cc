@@ -1,6 +1,8 @@
 // The methods of Planner that note which privileges a statement needs.
 #include <algorithm>
 
+#include "sql/catalog/index_withdrawal.h"
+#include "sql/catalog/partitions.h"
 #include "sql/executor/function_runner.h"
 #include "sql/expression/tree.h"
 #include "sql/planner/names.h"
@@ -12,6 +14,24 @@ namespace {
 
 Requirement& requirement_in(Plan& plan, RequirementId id) {
   return plan.requirements.at(static_cast<size_t>(id) - 1);
+}
+
+// RU5 in repair/rule_upgrade.h.
+void require_current_values(const Schema& schema, const Requirement& use, int16_t number) {
+  const auto* table = use.object->as<Table>();
+  if (table == nullptr || use.privilege != Privileges::select) return;
+  const std::optional<size_t> position = table->position_of_column(number);
+  if (!position) return;
+  const Column& column = table->columns[*position];
+  const auto is_outdated_in = [&](const Table* partition) {
+    return std::ranges::any_of(partition->columns,
+                               [&](const Column& own) { return own.is_outdated && own.name == column.name; });
+  };
+  if (!column.is_generated) return;
+  if (table->is_partitioned() ? std::ranges::none_of(partitions_of(schema, *table), is_outdated_in)
+                              : !column.is_outdated)
+    return;
+  fail_outdated_column(*table, column);
 }
 
 }  // namespace
@@ -27,6 +47,8 @@ void Planner::require_on_columns(const Table& table, Privileges privilege, std::
 }
 
 void Planner::require_column(RequirementId requirement, int16_t number) {
+  if (view_context_.uses == nullptr)
+    require_current_values(schema(), requirement_in(plan_, requirement), number);
   std::vector<int16_t>& columns = requirement_in(plan_, requirement).columns;
   const auto place = std::ranges::lower_bound(columns, number);
   if (place == columns.end() || *place != number) columns.insert(place, number);

@@ -11,6 +11,7 @@
 #include "sql/parser/identifiers.h"
 #include "sql/planner/clause.h"
 #include "sql/planner/indexes.h"
+#include "sql/planner/inlined_calls.h"
 #include "sql/planner/partitions.h"
 #include "sql/planner/session_functions.h"
 #include "sql/planner/triggers.h"
@@ -124,6 +125,9 @@ TableWriter writer_with(const Table& table, std::vector<const Expression*> check
     planner.plan().calls_functions |= check->depends_on.statement;
   }
   TableWriter writer(table, std::move(checks), std::move(indexes));
+  for (const Index& index : table.indexes) {
+    if (is_misread(table, index, planner.plan())) writer.refuse_new_keys(index);
+  }
   for (Slot position = 0; position < table.columns.size(); ++position) {
     if (!table.columns[position].is_generated) continue;
     writer.generate({position, plan_generation(table, position, planner)});

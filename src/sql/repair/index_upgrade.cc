@@ -43,13 +43,18 @@ std::set<ObjectId> withdrawn_indexes_of(const Table& table) {
   return found;
 }
 
+bool has_withheld_column(const Table& table) {
+  return std::ranges::any_of(table.columns, &Column::is_outdated);
+}
+
 // In the order of their urgency.
-enum class Waiting : uint8_t { writers, readers, nobody };
+enum class Waiting : uint8_t { those_refused, searches, nobody };
 
 Waiting who_waits_for(const Table& table) {
   const auto refuses_keys = [](const Index& index) { return !index.is_sound && index.is_unique(); };
+  if (has_withheld_column(table)) return Waiting::those_refused;
   if (withdrawn_indexes_of(table).empty()) return Waiting::nobody;
-  return std::ranges::any_of(table.indexes, refuses_keys) ? Waiting::writers : Waiting::readers;
+  return std::ranges::any_of(table.indexes, refuses_keys) ? Waiting::those_refused : Waiting::searches;
 }
 
 // A table that fails does not hold up the others, since it may wait for an operator. The last failure stays.
@@ -91,9 +96,10 @@ Status IndexUpgrade::open() {
 Status IndexUpgrade::store_withdrawal() {
   const std::lock_guard guard(judging_);
   ASSIGN_OR_RETURN(UpgradeStage stage, read_stage());
-  if (std::exchange(stage.is_withdrawal_stored, true)) return {};
+  if (stage.is_withdrawal_stored && stage.are_columns_marked) return {};
+  stage.is_withdrawal_stored = stage.are_columns_marked = true;
   for (const auto schema = tools_.catalog.current(); const Table* table : schema->tables()) {
-    if (withdrawn_indexes_of(*table).empty()) continue;
+    if (who_waits_for(*table) == Waiting::nobody) continue;
     const Status stored = run_guarded([&] {
       RepairSession session(tools_, table->id);
       session.store(session.table());
@@ -115,7 +121,7 @@ void IndexUpgrade::run() {
   repeat_until_done([this] { return attempt(); });
 }
 
-void IndexUpgrade::watch_unbound_names() {
+void IndexUpgrade::keep_notes() {
   const io::UnitOfWork gives_way;
   std::optional<SchemaVersion> described;
   do {
@@ -124,6 +130,7 @@ void IndexUpgrade::watch_unbound_names() {
     Result<std::vector<std::string>> found = describe_unbound_names(tools_);
     if (!found.ok()) continue;
     notes_ = *std::move(found);
+    std::ranges::copy(describe_unchecked_columns(tools_.catalog), std::back_inserter(notes_));
     described = version;
     if (notes_.empty()) return;  // Only a copy of such a definition can have another.
   } while (io::sleep_for(least_pause).ok());
@@ -189,11 +196,14 @@ Status IndexUpgrade::check_tables() {
       trouble_ = outcome.ok() ? trouble_in_background : outcome.message();
       note_pass();
     }
+    // What it finds is reported below, since it may wait for an operator.
+    if (has_withheld_column(table)) check_rules(table.id, stage).ignore();
     return check_and_mend(table.id);
   });
   note_pass();
   if (outcome.ok()) {
     trouble_ = trouble_in_background;
+    std::ranges::reverse(tables);  // So that `status` names the most urgent of those that fail.
     for_each_table(tables, outcome, [&](const Table& table) { return check_rules(table.id, stage); });
   }
   if (!outcome.ok()) {

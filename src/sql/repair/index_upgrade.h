@@ -30,7 +30,7 @@ class IndexUpgrade {
   // Returns when all is done, or the task is cancelled.
   void run();
   // After run(). It keeps notes() current, and returns once there are none, or the task is cancelled.
-  void watch_unbound_names();
+  void keep_notes();
   // Until run() has tried each table that has an index out of use, or the deadline has come. Only the first
   // primary waits, since the clients of a later one have been served already, and are owed a quick failover.
   void await_first_pass(io::Deadline deadline);

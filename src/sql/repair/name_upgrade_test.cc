@@ -65,7 +65,7 @@ TEST(NameUpgrade, ANameThatCanMeanOnlyOneObjectFollowsARenameWhereverItStands) {
     sql.must("ALTER SEQUENCE app.numbers RENAME TO moved; CREATE SEQUENCE numbers START 100");
     EXPECT_EQ(sql("INSERT INTO t DEFAULT VALUES RETURNING *"), "1|2|3|4");
     EXPECT_EQ(sql("SELECT next_id()"), "5");
-    (*engine).repairs().upgrade().watch_unbound_names();
+    (*engine).repairs().upgrade().keep_notes();
     EXPECT_THAT((*engine).repairs().upgrade().notes(), ElementsAre());
   });
 }
@@ -89,7 +89,7 @@ TEST(NameUpgrade, WhatItMayMeanStaysAndIsNamedUntilItIsDefinedAgain) {
     upgrade_from(engine, namesakes);
     IndexUpgrade& upgrade = (*engine).repairs().upgrade();
     io::TaskGroup watch(engine.environment());
-    watch.spawn([&] { upgrade.watch_unbound_names(); }, io::StackSize::large);
+    watch.spawn([&] { upgrade.keep_notes(); }, io::StackSize::large);
     TestSession sql(engine);
     for (const char* change :
          {"ALTER SEQUENCE numbers RENAME TO moved", "ALTER SEQUENCE app.numbers SET SCHEMA other",
@@ -125,7 +125,7 @@ TEST(NameUpgrade, AStringThatMerelySpellsANameHoldsNothingBack) {
     TestSession sql(engine);
     sql.must(R"(CREATE SEQUENCE numbers; CREATE VIEW v AS SELECT 'numbers' AS word, to_regclass('numbers');
                 CREATE TABLE t (kind text DEFAULT 'numbers', id bigint DEFAULT nextval('numbers'::text)))");
-    (*engine).repairs().upgrade().watch_unbound_names();
+    (*engine).repairs().upgrade().keep_notes();
     EXPECT_THAT((*engine).repairs().upgrade().notes(), ElementsAre());
     EXPECT_EQ(sql("DROP SEQUENCE numbers"), "DROP SEQUENCE");
   });

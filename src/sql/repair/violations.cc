@@ -16,10 +16,22 @@ namespace spillway::sql {
 namespace {
 
 struct RowRule {
+  Violation broken(std::string obstacle, const Cursor::Row& row = {}) const {
+    return {std::string(row.key),
+            std::string(row.value),
+            description,
+            check,
+            std::move(obstacle),
+            generation,
+            domain};
+  }
+
   std::function<bool(Evaluation&)> holds;
   std::string description;
   ObjectId check{};
   std::vector<Requirement> requirements;  // Its own, so that a missing privilege hinders no other rule.
+  std::optional<size_t> generation = {};
+  std::optional<size_t> domain = {};
 };
 
 auto is_not_false(const Expression* condition) {
@@ -61,8 +73,10 @@ std::vector<RowRule> plan_row_rules(const Table& table, const RuleChoice& choice
   }
   for (const size_t column : choice.domains) {
     const auto* domain = planner.schema().find<UserType>(table.columns[column].domain);
-    if (const Expression* condition = plan_domain_rules(table, column, planner))
+    if (const Expression* condition = plan_domain_rules(table, column, planner)) {
       add(fits_or_has_expired(condition, domain), of_column("the domain", column));
+      rules.back().domain = column;
+    }
   }
   for (const size_t column : choice.generations) {
     const Expression* const generation = plan_generation(table, column, planner);
@@ -71,6 +85,7 @@ std::vector<RowRule> plan_row_rules(const Table& table, const RuleChoice& choice
       return stored_form(field, evaluate(*generation)) == stored_form(field, evaluate.context().row[column]);
     };
     add(is_current, of_column("the generation expression", column));
+    rules.back().generation = column;
   }
   return rules;
 }
@@ -89,8 +104,7 @@ std::optional<Violation> judge_row(const RowRule& rule, const Cursor::Row& store
     // These are bad data, a domain's violation, and a function's RAISE.
     if (!failure.raised_code && !is_of({"22", "23", "P0"})) obstacle = failure.message;
   }
-  return Violation{std::string(stored.key), std::string(stored.value), rule.description, rule.check,
-                   obstacle};
+  return rule.broken(obstacle, stored);
 }
 
 }  // namespace
@@ -133,8 +147,7 @@ std::vector<Violation> find_violations(RepairSession& session, const RuleChoice&
       return false;
     } catch (const SqlError& refusal) {
       if (refusal.state != sqlstate::insufficient_privilege) throw;
-      violations.push_back(
-          {.constraint = rule.description, .check = rule.check, .obstacle = refusal.message});
+      violations.push_back(rule.broken(refusal.message));
       return true;
     }
   });
@@ -147,9 +160,7 @@ std::vector<Violation> find_violations(RepairSession& session, const RuleChoice&
       session.execution().start(session.plan(), {}, std::nullopt);
     } catch (const SqlError& refusal) {
       if (refusal.state != sqlstate::insufficient_privilege) throw;
-      for (const RowRule& rule : unbroken)
-        violations.push_back(
-            {.constraint = rule.description, .check = rule.check, .obstacle = refusal.message});
+      for (const RowRule& rule : unbroken) violations.push_back(rule.broken(refusal.message));
       break;
     }
     for (const Cursor::Row& stored : batch) {

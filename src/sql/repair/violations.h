@@ -2,6 +2,7 @@
 // an earlier version may have read a constraint otherwise.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,8 @@ struct Violation {
   ObjectId check{};        // Zero unless it is a CHECK of the table.
   // Why the rule could not be computed, if so. Its function may need a writer's rights or search path.
   std::string obstacle;
+  std::optional<size_t> generation = {};  // The column's position, if the rule is its generation expression.
+  std::optional<size_t> domain = {};      // Likewise, if it is its domain.
 };
 
 // For each of those rules that is broken, the first of these rows that breaks it.

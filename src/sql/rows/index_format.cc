@@ -77,6 +77,16 @@ void check_key_size(const Index& index, Bytes key) {
        max_key_bytes, index.name);
 }
 
+void fail_misread_index(const Index& index) {
+  SqlError error(
+      sqlstate::feature_not_supported,
+      fmt::format(
+          R"(unique index "{}" computes a built-in function, where its function would call a user's overload)",
+          index.name));
+  error.hint = "Give the overload another name, or define the index with a function that names pg_catalog.";
+  throw SqlError(std::move(error));
+}
+
 void fail_invalid_index(const Table& table, const Index& index) {
   SqlError error(
       sqlstate::data_corrupted,

@@ -53,5 +53,6 @@ void check_key_size(const Index& index, Bytes key);
 // XX001, for an entry whose row is absent or has other values, as after a leaf has lost a change.
 [[noreturn, gnu::cold]] void fail_stray_entry(const Table& table, const Index& index);
 [[noreturn, gnu::cold]] void fail_invalid_index(const Table& table, const Index& index);
+[[noreturn, gnu::cold]] void fail_misread_index(const Index& index);  // See planner/inlined_calls.h.
 
 }  // namespace spillway::sql

@@ -34,6 +34,24 @@ void TableWriter::fill_generated(Execution& execution, Value* row, Arena& arena)
   for (const auto& [position, value] : generated_) row[position] = value->evaluate(context);
 }
 
+// RU5 in repair/rule_upgrade.h.
+const Value* TableWriter::as_triggers_see(Execution& execution, const Value* old_row, Arena& arena) const {
+  if (old_row == nullptr || !has_generated_ || std::ranges::none_of(table_.columns, &Column::is_outdated))
+    return old_row;
+  const std::span<Value> row = arena.copy(std::span(old_row, table_.columns.size()));
+  fill_generated(execution, row.data(), arena);
+  return row.data();
+}
+
+bool TableWriter::passes_triggers(Execution& execution, TriggerEvent event, const Value* old_row,
+                                  Value* new_row, Arena& arena) const {
+  const Value* const seen = as_triggers_see(execution, old_row, arena);
+  if (seen != old_row && new_row != nullptr) {
+    for (const Assignment& generated : generated_) new_row[generated.slot] = seen[generated.slot];
+  }
+  return triggers_->before_row(execution, event, seen, new_row, arena);
+}
+
 bool TableWriter::leaves_alone(const Expression& check, const Value* old_row, const Value* row) const {
   const auto is_touched = [&](uint32_t column) {
     return std::ranges::count(assigned_columns_, column) > 0 ||
@@ -255,8 +273,10 @@ void TableWriter::finish_row(EntryQueue& entries, TriggerEvent event, const Valu
   if (!triggers_ && references_.is_empty()) return;
   TransactionBlock& block = entries.execution().session().block;
   block.foreign_keys().begin_row([&] {
-    return triggers_ ? triggers_->after_row(entries.execution(), event, old_row, new_row)
-                     : block.triggers().queued();
+    if (!triggers_) return block.triggers().queued();
+    Arena arena;
+    return triggers_->after_row(entries.execution(), event,
+                                as_triggers_see(entries.execution(), old_row, arena), new_row);
   });
 }
 
@@ -268,6 +288,7 @@ std::pair<Bytes, Bytes> TableWriter::entry_in(const Index& index, const Value* r
     return {buffers.key, buffers.value};
   }
   if (!index.is_sound && index.is_unique()) fail_invalid_index(table_, index);
+  if (std::ranges::count(misread_indexes_, &index) > 0) fail_misread_index(index);
   format_of(index).encode(row, buffers.key, buffers.index_key);
   return {buffers.index_key, index_value(index, buffers.key)};
 }

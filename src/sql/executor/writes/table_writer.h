@@ -59,6 +59,8 @@ class TableWriter {
     has_generated_ = true;
   }
   std::span<const Assignment> generated_columns() const { return generated_; }
+  // While the statement is planned. The index computes other keys than its definition gives, so it takes no new one.
+  void refuse_new_keys(const Index& index) { misread_indexes_.push_back(&index); }
   void publish_as(std::shared_ptr<const PublishedTable> published) { published_ = std::move(published); }
   bool is_published() const { return published_ && published_->is_in_a_publication(); }
   const IndexFormat& format_of(const Index& index) const { return indexes_[&index - table_.indexes.data()]; }
@@ -72,7 +74,7 @@ class TableWriter {
   bool admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
               Arena& arena) const {
     if (is_partitioned_) return partition_admits(execution, event, old_row, new_row, arena);
-    if (triggers_ && !triggers_->before_row(execution, event, old_row, new_row, arena)) return false;
+    if (triggers_ && !passes_triggers(execution, event, old_row, new_row, arena)) return false;
     if (has_generated_ && new_row != nullptr) [[unlikely]] {
       fill_generated(execution, new_row, arena);
     }
@@ -126,6 +128,9 @@ class TableWriter {
   void insert_partitioned(EntryQueue& entries, const Value* row) const;
   const TableWriter& partition_holding(EntryQueue& entries, const Value* row) const;
   void fill_generated(Execution& execution, Value* row, Arena& arena) const;
+  const Value* as_triggers_see(Execution& execution, const Value* old_row, Arena& arena) const;
+  bool passes_triggers(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
+                       Arena& arena) const;
   void check_bounds(Execution& execution, const Value* row) const;
   bool partition_admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
                         Arena& arena) const;
@@ -153,6 +158,7 @@ class TableWriter {
   std::vector<IndexFormat> indexes_;
   std::vector<std::vector<uint16_t>> columns_of_indexes_;  // Those that each one's entries depend on.
   std::vector<std::pair<TriggerEvent, const Index*>> random_indexes_;
+  std::vector<const Index*> misread_indexes_;
   TableReferences references_;
   std::vector<bool> touched_columns_;
   PartSet unchanged_parts_ = 0;
