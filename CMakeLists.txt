@@ -3,7 +3,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER)
   set(CMAKE_CXX_COMPILER clang++-19)
   set(CMAKE_C_COMPILER clang-19)
 endif()
-project(Spillway VERSION 0.5.0 LANGUAGES C CXX)
+project(Spillway VERSION 0.5.1 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/profile.cmake)

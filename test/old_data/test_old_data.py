@@ -91,4 +91,4 @@ def test_a_cluster_opens_and_goes_on_with_its_backups_and_its_archive(old):
 
 
 def test_this_release_can_be_told_from_the_earlier_ones():
-    assert not {"0.1.0", "0.2.0", "0.3.0", "0.4.0"} & set(run_spillway("--version").stdout.split())
+    assert not {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} & set(run_spillway("--version").stdout.split())

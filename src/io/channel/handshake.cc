@@ -31,7 +31,7 @@ namespace {
 using Side = noise::HandshakeState::Side;
 
 constexpr std::array<char, 8> magic = {'S', 'P', 'I', 'L', 'L', 'W', 'A', 'Y'};
-constexpr uint16_t format_version = 7;
+constexpr uint16_t format_version = 8;
 constexpr size_t max_step_bytes = 512;
 constexpr int most_attempts = 8;
 
