@@ -1,20 +1,24 @@
 #include "io/real/network.h"
 
 #include <linux/filter.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sanitizer/tsan_interface.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <cstring>
 #include <thread>
 
 #include "io/real/delay_line.h"
 #include "io/real/descriptor.h"
+#include "io/real/late_close.h"
 #include "io/real/multishot.h"
 #include "io/real/resolver.h"
 #include "io/real/ring.h"
@@ -100,6 +104,7 @@ class TcpSocket final : public Socket {
   }
   ~TcpSocket() override {
     if (counter_) counter_->remove(socket_);
+    leave_unsent_bytes_to_kernel();
     if (multishot_ != nullptr) multishot_->abandon(std::move(socket_));
   }
 
@@ -224,6 +229,19 @@ class TcpSocket final : public Socket {
     const bool is_closed = is_window_closed(state);
     if (has_short_backoff_.exchange(is_closed) == is_closed) return;
     set_option(socket_, IPPROTO_TCP, longest_backoff_option, is_closed ? short_backoff_ms : usual_backoff_ms);
+  }
+
+  // The kernel goes on sending for a socket that is closed, with two exceptions. It resets one that has unread
+  // bytes. And it gives up at the first window probe that comes after the longest pause, so one more probe must go
+  // out, and set a long pause, while the socket is open.
+  void leave_unsent_bytes_to_kernel() {
+    int unsent_bytes = 0;
+    if (ioctl(socket_.number(), SIOCOUTQNSD, &unsent_bytes) != 0 || unsent_bytes == 0) return;
+    shutdown();
+    recv(socket_.number(), nullptr, INT_MAX, MSG_DONTWAIT | MSG_TRUNC);
+    if (!has_short_backoff_) return;
+    set_option(socket_, IPPROTO_TCP, longest_backoff_option, usual_backoff_ms);
+    close_late(socket_, std::chrono::milliseconds(short_backoff_ms * 5 / 4));
   }
 
   Descriptor socket_;
