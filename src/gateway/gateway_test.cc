@@ -269,6 +269,53 @@ TEST(Gateway, ALoginIsBegunAgainOnlyIfItHasHadNoReply) {
   });
 }
 
+// ST3.
+TEST(Gateway, ALoginThatIsInterruptedIsInDoubtOnlyIfARequestWasSentBehindIt) {
+  for (const auto& [request, state] : {std::pair{pay, "08007"}, {"", "57P03"}}) {
+    with_scene([&](Scene& scene) {
+      TestClient client = scene.connect();
+      client.send(pgwire::startup_packet());
+      for (const std::string& answer : {frame('p', "nonce"), frame('p', "proof") + request}) {
+        scene.a.frames();
+        scene.a.send({frames::Reply{first, frame('R', "sasl")}});
+        ASSERT_OK(client.next_message(1s));
+        client.send(answer);
+      }
+      scene.a.frames();
+      scene.fail_over();
+      EXPECT_EQ(client.replies(), fmt::format("E(FATAL {}) closed", state));
+    });
+  }
+}
+
+// ST3.
+TEST(Gateway, ACommitThatLacksItsReadyForQueryIsInDoubt) {
+  with_scene({.hold_timeout = 1s}, [](Scene& scene) {
+    TestClient client = scene.log_in();
+    client.send(pay);
+    scene.a.frames();
+    scene.a.send(
+        {frames::Reply{first, done},
+         frames::Mark{.stream = first, .answered = login_bytes + pay.size(), .has_committed = true}});
+    scene.a.frames();
+    scene.a.stand_by();
+    wait(100ms);
+    client.send(frame('S'));
+    EXPECT_EQ(client.replies(5s), "C(DONE) E(FATAL 08007) closed");
+  });
+}
+
+TEST(Gateway, LongRepliesAreAcknowledgedWhileLaterRequestsRun) {
+  with_scene([](Scene& scene) {
+    TestClient client = scene.log_in();
+    client.send(pay + pay);
+    scene.a.frames();
+    scene.a.send({frames::Reply{first, frame('D', std::string(4000, 'x')) + ready},
+                  frames::Mark{first, login_bytes + pay.size()}});
+    EXPECT_EQ(scene.a.frames(), "Data(0,0)");
+  });
+}
+
 TEST(Gateway, AfterTheHoldTimeoutOnlyARequestThatWasSentIsInDoubt) {
   with_scene({.hold_timeout = 10s}, [](Scene& scene) {
     TestClient sent = scene.log_in(first);

@@ -135,9 +135,7 @@ Status PrimaryLink::take_batch(const io::Address& node, Connection& connection, 
   if (const auto* refusal = std::get_if<frames::Refusal>(&received_.front()))
     return error(Code::not_permitted, "{}", refusal->reason);
   const auto* welcome = std::get_if<frames::Welcome>(&received_.front());
-  if (welcome == nullptr || welcome->version < frames::oldest_version ||
-      welcome->version > frames::newest_version)
-    return malformed();
+  if (welcome == nullptr) return malformed();
   return adopt(node, connection, *welcome);
 }
 

@@ -27,6 +27,8 @@ class RequestBuffer {
   bool has_unsent() const { return sent_ < end_; }
   bool has_room() const { return end_ - sent_ < most_unsent_bytes; }
 
+  Bytes kept() const { return bytes_.bytes(); }
+
   void append(Bytes bytes);
   // The next bytes before `limit`, which count as sent from now on. They last until the next call.
   Bytes take_unsent(uint64_t limit, size_t most_bytes);

@@ -9,6 +9,7 @@ namespace spillway::gateway {
 namespace {
 
 constexpr size_t least_read_bytes = 2 * KiB;
+constexpr size_t most_unacknowledged_bytes = 2 * KiB;
 constexpr io::Duration time_between_looks_at_client = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -80,7 +81,8 @@ void Stream::send_requests() {
   if (phase_ != Phase::flowing) return;
   const uint64_t limit = replies_.end() == 0 ? client_.startup_packet.size() : request_limit_;  // ST2.
   for (Bytes bytes; !(bytes = requests_.take_unsent(limit, frames::max_data_bytes)).empty();) {
-    const frames::Data data{place_.stream, replies_.released(), bytes};
+    acknowledged_ = replies_.released();
+    const frames::Data data{place_.stream, acknowledged_, bytes};
     // A driver may hold up a whole thread for a Parse, as pgbench does.
     const bool may_wait = bookmark_ && !is_in_transaction_ && !is_in_flight_ && bytes.front() != 'P';
     set_in_flight(true);
@@ -91,6 +93,27 @@ void Stream::send_requests() {
     requests_.forget_sent();
   if (has_client_left_ && !requests_.has_unsent() && !std::exchange(has_sent_close_, true))
     link_.send(frames::Close{place_.stream, /*is_reading=*/true});
+}
+
+// The startup packet, and one message for each challenge.
+uint64_t Stream::end_of_login_messages() const {
+  constexpr size_t header_bytes = 1 + sizeof(uint32_t);
+  uint64_t end = client_.startup_packet.size();
+  for (size_t count = 0; count < challenges_ && end >= requests_.kept_from(); ++count) {
+    if (end + header_bytes > requests_.end()) return end + header_bytes;
+    const uint32_t length = big_endian(load<uint32_t>(&requests_.kept()[end - requests_.kept_from() + 1]));
+    end += std::max(header_bytes, size_t{1} + length);
+  }
+  return end;
+}
+
+// Until then each commit of the client records them, and its row has room for few.
+void Stream::acknowledge_replies() {
+  if (phase_ != Phase::flowing || !bookmark_ || !requests_.has_ever_sent_from(answered_) ||
+      replies_.released() < acknowledged_ + most_unacknowledged_bytes)
+    return;
+  acknowledged_ = replies_.released();
+  link_.send(frames::Data{place_.stream, acknowledged_, {}});
 }
 
 // A client that has given up during an outage must not have its payment run afterwards. One that is being served
@@ -139,7 +162,8 @@ void Stream::resume() {
                             .cancelled = cancelled_,
                             .is_copying = is_copying_,
                             .reply_limit = reply_limit_,
-                            .is_idle = !requests_.has_ever_sent_from(answered_)});
+                            .is_idle = !requests_.has_ever_sent_from(answered_),
+                            .has_committed = bookmark_->has_committed});
   request_limit_ = 0;
   set_phase(Phase::resuming);
 }
@@ -162,15 +186,24 @@ void Stream::note_outage(io::Instant now) {
 
 void Stream::end_between_transactions() {
   is_draining_ = true;
-  if (bookmark_ && !is_in_transaction_ && !requests_.has_ever_sent_from(answered_)) end(Farewell::stopping);
+  if (bookmark_ && !is_in_transaction_ && !is_in_doubt()) end(Farewell::stopping);
+}
+
+// ST3.
+bool Stream::is_in_doubt() const {
+  if (!bookmark_) return requests_.has_ever_sent_from(end_of_login_messages());
+  return bookmark_->has_committed || requests_.has_ever_sent_from(answered_);
+}
+
+ClientState Stream::client_state() const {
+  using enum ClientState;
+  return is_in_doubt() ? in_doubt : bookmark_ ? logged_in : logging_in;
 }
 
 void Stream::end(Farewell farewell) {
   if (has_ended()) return;
-  const bool is_in_doubt = key_ && requests_.has_ever_sent_from(answered_);  // ST3.
-  if (!has_client_left_) (is_in_doubt ? shared_.clients_in_doubt : shared_.lost_clients).add();
-  using enum ClientState;
-  end_with(spell(farewell, is_in_doubt ? in_doubt : key_ ? logged_in : logging_in));
+  if (!has_client_left_) (is_in_doubt() ? shared_.clients_in_doubt : shared_.lost_clients).add();
+  end_with(spell(farewell, client_state()));
 }
 
 void Stream::end_with(Bytes last_message) {
@@ -190,7 +223,7 @@ void Stream::take(const frames::Admitted& frame) {
   if (key_) return;
   if (!shared_.has_room_for_a_client()) {  // Others have logged in since it was accepted.
     shared_.refusals.add();
-    return end_with(spell(Farewell::too_many_clients));
+    return end_with(spell(Farewell::too_many_clients, client_state()));
   }
   key_ = {frame.backend_id, frame.secret};
   shared_.cancel_routes.with([this](auto& routes) { routes[*key_] = place_; });
@@ -213,6 +246,7 @@ void Stream::take(const frames::Reply& frame) {
   shared_.reply_bytes.add(frame.bytes.size());
   waits_since_.reset();
   replies_.append(frame.bytes, [this](char type, char last_byte) {
+    if (type == 'R') ++challenges_;  // Those that end a login come together with its Mark.
     if (type == 'Z') is_in_transaction_ = last_byte != 'I';
     if (type == 'E') cancelled_ = 0;  // One cancel request stops one request at most.
     if (type == 'G' || type == 'H' || type == 'W') is_copying_ = true;
@@ -228,6 +262,7 @@ void Stream::take(const frames::Mark& frame) {
   if (!bookmark_) bookmark_ = Bookmark{};
   bookmark_->note = frame.note;
   bookmark_->reply_offset = replies_.end();
+  bookmark_->has_committed = frame.has_committed;
   is_copying_ = false;
 }
 
@@ -252,6 +287,7 @@ void Stream::settle() {
   if (has_ended()) return;
   replies_.flush();
   note_progress_of_replies();
+  acknowledge_replies();
   if (!requests_.has_unsent() && !is_copying_) return;
   send_requests();
   changed_.notify();

@@ -3,7 +3,8 @@
 //   ST1. The client's bytes reach a primary a second time only from where that primary has said, in Resumed. So
 //        the primary alone decides whether a request runs.
 //   ST2. A login is begun again only if the client has had no reply. Until then, only its startup packet is sent.
-//   ST3. If the gateway ends a connection while a primary may have an unanswered request, it says 08007.
+//   ST3. If the gateway ends a connection while a primary may have an unanswered request, or a commit lacks its
+//        ReadyForQuery, it says 08007. That includes a request that was sent right behind the login.
 //   ST4. It holds at most reply_window_bytes of replies.
 #pragma once
 
@@ -76,12 +77,17 @@ class Stream {
   struct Bookmark {
     std::string note;
     uint64_t reply_offset = 0;
+    bool has_committed = false;
   };
 
   void open();
   void resume();
   void await_credit();
   void send_requests();
+  uint64_t end_of_login_messages() const;
+  void acknowledge_replies();
+  bool is_in_doubt() const;
+  ClientState client_state() const;
   void note_client_has_left();
   void note_progress_of_replies();
   void end_with(Bytes last_message);
@@ -106,6 +112,8 @@ class Stream {
   uint64_t answered_ = 0;
   uint64_t cancelled_ = 0;
   uint64_t reply_limit_ = 0;
+  uint64_t acknowledged_ = 0;
+  size_t challenges_ = 0;
   std::optional<Bookmark> bookmark_;
   frames::SavedSession saved_;
   std::optional<CancelKey> key_;

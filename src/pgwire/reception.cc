@@ -1,10 +1,12 @@
 #include "pgwire/reception.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "io/tasks/priority.h"
 #include "io/tasks/task.h"
 #include "pgwire/queries/connection_loop.h"
+#include "pgwire/trunk/farewell.h"
 #include "pgwire/trunk/recorder.h"
 #include "pgwire/trunk/trunk.h"
 #include "pgwire/wire/failures.h"
@@ -156,6 +158,9 @@ void Reception::resume(std::unique_ptr<trunk::Stream> socket, trunk::ResumeReque
   link.set_gateway_leg(stream.origin.leg);
   auto continuation = std::make_unique<trunk::Continuation>();
   const sql::Failure farewell = trunk::catch_up(stream, std::exchange(request, {}), *continuation);
+  const absl::Cleanup forget_absence = [&, id = continuation->ticket.key.backend_id] {
+    if (!stream.may_resume()) engine.sessions().absent().remove(id);
+  };
   trunk::write_owed_replies(continuation->standing, link.replies());
   if (farewell) return turn_away(link, *farewell, "");
 
@@ -270,20 +275,22 @@ sql::Failure Reception::admit(Link& link, sql::Engine& engine, const MemoryAccou
   }
   login.reset();  // RE1
   if (!account.has_room_to_begin()) {
-    return failure(sqlstate::too_many_connections,
+    const bool is_resumed = continuation && continuation->is_resumed;  // Then its gateway tries again.
+    return failure(is_resumed ? sqlstate::cannot_connect_now : sqlstate::too_many_connections,
                    R"(there is no memory left for another client of user "{}")", settings.user().name);
   }
   background.reset();
   return serve(link, engine, std::move(settings), std::move(continuation));
 }
 
-void Reception::turn_away(Link& link, const sql::SqlError& refusal, const std::string& user) {
+void Reception::turn_away(Link& link, sql::SqlError refusal, const std::string& user) {
   if (trunk::Stream* const stream = stream_of(link); stream != nullptr && stream->is_resumed()) {
     if (refusal.state == sqlstate::cannot_connect_now) return stream->detach();  // Its gateway tries again.
     failed_resumptions_.add();
   }
   (refusal.state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
   log_refusal(link.socket().peer(), refusal, user);
+  if (const trunk::Stream* const stream = stream_of(link)) trunk::answer_last_commit(*stream, link, refusal);
   link.replies().report(Severity::fatal, refusal);
   link.send_replies().ignore();
 }
@@ -302,7 +309,7 @@ std::optional<CancelKey> Reception::enter(const sql::User& user, sql::Engine& en
                                           const trunk::Continuation* continuation) {
   if (continuation == nullptr) return sessions_.enter(user);
   return continuation->is_resumed ? sessions_.enter_again(user, continuation->ticket.key)
-                                  : sessions_.enter_through_gateway(user, engine.database().epoch());
+                                  : sessions_.enter_through_gateway(user, engine);
 }
 
 sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings settings,
@@ -331,7 +338,8 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
   if (stream != nullptr) {
     continuation->ticket.key = *key;
     recorder = std::make_unique<trunk::Recorder>(*stream, link, connection, *continuation);
-    if (continuation->is_resumed) refusal = recorder->restore(*continuation);
+    if (continuation->is_resumed) refusal = recorder->heed_stops(*continuation);
+    if (continuation->is_resumed && !refusal) refusal = recorder->restore(*continuation);
     if (continuation->is_resumed && !refusal) link.replies().clear();  // The connection writes what is owed.
     continuation.reset();
   }

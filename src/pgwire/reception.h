@@ -63,7 +63,7 @@ class Reception {
   void let_in(Link& link, sql::Engine& engine, std::optional<Login>& login);
   sql::Failure admit(Link& link, sql::Engine& engine, const MemoryAccount& account,
                      std::optional<Login>& login);
-  void turn_away(Link& link, const sql::SqlError& refusal, const std::string& user);
+  void turn_away(Link& link, sql::SqlError refusal, const std::string& user);
   std::shared_ptr<UserMemory> memory_of(const sql::User& user);
   sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings,
                      std::unique_ptr<trunk::Continuation> continuation);

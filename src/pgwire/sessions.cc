@@ -3,39 +3,42 @@
 #include <algorithm>
 #include <utility>
 
+#include "spillway/database.h"
+#include "sql/activity/registry.h"
 #include "sql/users/password.h"
 
 namespace spillway::pgwire {
 
 constexpr size_t reserved_places = 3;
 
-std::optional<CancelKey> Sessions::enter_through_gateway(const sql::User& user, Epoch epoch) {
+std::optional<CancelKey> Sessions::enter_through_gateway(const sql::User& user, const sql::Engine& engine) {
   constexpr int32_t ids_of_an_epoch = 1 << 23;
-  const auto first =
-      direct_ids.first + direct_ids.size + static_cast<int32_t>(raw(epoch) % 128) * ids_of_an_epoch;
-  return enter(user, {first, ids_of_an_epoch}, std::nullopt);
+  const auto first = sql::first_gateway_backend_id +
+                     static_cast<int32_t>(raw(engine.database().epoch()) % 128) * ids_of_an_epoch;
+  return enter(user, {first, ids_of_an_epoch, &engine.sessions().stops()}, std::nullopt);
+}
+
+bool Sessions::has_place_for(const sql::User& user) const {
+  if (user.is_administrator()) return entries_.size() < limit_;
+  const size_t taken = entries_.size() + std::min(reserved_places, limit_ / 2);
+  const auto found = places_of_users_.find(user.name);
+  const size_t own = found == places_of_users_.end() ? 0 : found->second;
+  return taken + (user.access == sql::Access::read_only ? own : 0) < limit_ &&
+         (user.connection_limit < 0 || std::cmp_less(own, user.connection_limit));
 }
 
 std::optional<CancelKey> Sessions::enter(const sql::User& user, IdRange ids,
                                          std::optional<CancelKey> earlier) {
   const ChargedTo nobody(nullptr);  // The tables belong to all.
-  const size_t reserved =
-      user.access == sql::Access::administrator ? 0 : std::min(reserved_places, limit_ / 2);
   const auto secret = static_cast<int32_t>(environment_.random());
   const std::scoped_lock lock(mutex_);
-  if (entries_.size() + reserved >= limit_) return std::nullopt;
-  if (earlier && entries_.contains(earlier->backend_id)) return std::nullopt;
-  if (!user.is_administrator()) {
-    size_t& own = places_of_users_[user.name];
-    if (user.access == sql::Access::read_only && own >= limit_ - reserved - entries_.size())
-      return std::nullopt;
-    if (user.connection_limit >= 0 && std::cmp_greater_equal(own, user.connection_limit)) return std::nullopt;
-    ++own;
-  }
+  if (earlier ? entries_.contains(earlier->backend_id) : !has_place_for(user)) return std::nullopt;
+  if (!user.is_administrator()) ++places_of_users_[user.name];
   CancelKey key = earlier.value_or(CancelKey{.secret = secret});
   do {
     if (!earlier) key.backend_id = ids.first + static_cast<int32_t>(ids_given_++ % ids.size);
-  } while (!entries_.try_emplace(key.backend_id, Entry{.secret = key.secret}).second);
+  } while ((ids.stops != nullptr && ids.stops->knows(key.backend_id)) ||
+           !entries_.try_emplace(key.backend_id, Entry{.secret = key.secret}).second);
   return key;
 }
 

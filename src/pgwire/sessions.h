@@ -7,6 +7,7 @@
 
 #include "io/environment.h"
 #include "pgwire/queries/connection.h"
+#include "sql/activity/stops.h"
 #include "sql/types/hash_table.h"
 
 namespace spillway::pgwire {
@@ -21,8 +22,9 @@ class Sessions {
   std::optional<CancelKey> enter(const sql::User& user) { return enter(user, direct_ids, std::nullopt); }
   // For a client of a gateway. It keeps its id under later primaries, so that must be one which they do not give
   // out, and has a part of the epoch.
-  std::optional<CancelKey> enter_through_gateway(const sql::User& user, Epoch epoch);
-  // Under the key that it has had. It also fails if the id is taken, which needs 128 epochs in between.
+  std::optional<CancelKey> enter_through_gateway(const sql::User& user, const sql::Engine& engine);
+  // Under the key that it has had. It keeps its place even if newcomers have filled a limit meanwhile, and others
+  // are then refused until enough have left. It fails if the id is taken, which needs 128 epochs in between.
   std::optional<CancelKey> enter_again(const sql::User& user, CancelKey key) { return enter(user, {}, key); }
   void leave(CancelKey key, const sql::User& user);
   void route_cancels(CancelKey key, Connection& connection);
@@ -41,9 +43,11 @@ class Sessions {
   struct IdRange {
     int32_t first;
     int32_t size;
+    const sql::Stops* stops;  // Its ids are left out (SO3).
   };
-  static constexpr IdRange direct_ids{1, (1 << 30) - 1};
+  static constexpr IdRange direct_ids{1, sql::first_gateway_backend_id - 1, nullptr};
 
+  bool has_place_for(const sql::User& user) const;
   std::optional<CancelKey> enter(const sql::User& user, IdRange ids, std::optional<CancelKey> earlier);
 
   io::Environment& environment_;

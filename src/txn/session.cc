@@ -115,7 +115,7 @@ void Session::rollback() {
   large_place_.reset();
   reader_.end_transaction();
   writer_.forget_rows();
-  committer_.require_outcome(false);
+  committer_.forget_outcome();
   savepoints_.clear();
 }
 

@@ -39,6 +39,7 @@ void Connection::greet() {
 }
 
 void Connection::note_arrival() {
+  transport_.note_arrival();
   responder_.deferred().set_awaits_client(false);
   prefetcher_.note_arrival();
   session_.note_arrival();

@@ -243,7 +243,7 @@ void Responder::end(sql::Failure reason) {
 void Responder::send_farewell() {
   if (is_amid_message_) return;
   (replies_.bytes().empty() ? confirm_deferred() : confirm()).reset();
-  transport_.note_failure(*farewell_);
+  transport_.note_farewell(*farewell_);
   reply(Dependency::none).report(Severity::fatal, *farewell_, settings_.client_encoding());
   transport_.send_replies().ignore();
 }

@@ -110,7 +110,8 @@ void TestGateway::resume(Stream& stream) {
                      .cancelled = stream.cancelled,
                      .is_copying = stream.is_copying,
                      .reply_limit = stream.taken + reply_window_bytes,
-                     .is_idle = stream.ever_sent <= stream.answered});
+                     .is_idle = stream.ever_sent <= stream.answered,
+                     .has_committed = stream.has_committed});
 }
 
 TestClient TestGateway::open(trunk::Open frame) {
@@ -170,6 +171,7 @@ void TestGateway::take(const trunk::PrimaryFrame& frame) {
       stream.answered = content.answered;
       stream.marked = stream.replies.size();
       stream.note = content.note;
+      stream.has_committed = content.has_committed;
     } else if constexpr (std::is_same_v<Frame, trunk::Closed>) {
       content.may_resume ? resume(stream) : void(stream.is_closed = true);
     } else if constexpr (std::is_same_v<Frame, trunk::Probe>) {

@@ -32,6 +32,7 @@ class TestGateway {
     CancelKey key;
     uint64_t kept_from = 0;
     uint64_t cancelled = 0;
+    bool has_committed = false;
     bool is_copying = false;
     bool is_closed = false;
     trunk::Silence silence;  // What it says when it is probed.
@@ -55,6 +56,7 @@ class TestGateway {
   // It resumes all its clients. The earlier connection stays open, as if this end could not reach it.
   void connect_again();
   void fail_over();
+  void hang_up() { channel_->close(); }
 
   void send(const trunk::GatewayFrame& frame);
   void send_batch(Bytes batch);

@@ -29,7 +29,7 @@ sql::Failure in_doubt(std::string_view reason) {
 
 // The farewell for a session of whose last messages nothing can be known.
 sql::Failure give_up(const Resume& frame, std::string_view reason) {
-  return frame.is_idle ? cannot_go_on(reason) : in_doubt(reason);
+  return frame.is_idle && !frame.has_committed ? cannot_go_on(reason) : in_doubt(reason);
 }
 
 bool is_for(const Ticket& ticket, const Stream& stream) {  // TK1.
@@ -79,8 +79,10 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   stream.origin.address = ticket->client;
   heard->position = note->durable_end;
   if (has_gone_back(term, *heard)) return give_up(frame, "the database has gone back to an earlier state");
-  if (!frame.is_idle && !(has_rows && outcomes->covers(txn::OutcomeEra{ticket->era})))
-    return in_doubt("the outcome of its last request is no longer kept");
+  // Even an idle session may have been ended so long ago that this is forgotten.
+  const txn::OutcomeEra era{ticket->era};
+  if (!(has_rows && outcomes->covers(era)) && (!frame.is_idle || era != txn::no_era))
+    return give_up(frame, "what became of it is no longer kept");
 
   std::optional<SessionValues> values = values_in(saved, ticket->session, term.signer);
   if (!values) return give_up(frame, "its saved state is not valid");
@@ -88,6 +90,7 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   continuation.standing.owes_ready &= frame.received == frame.marked;
 
   uint64_t answered = frame.answered;
+  bool has_committed = frame.has_committed && frame.received == frame.marked;
   const std::optional<Outcome> outcome = *row ? Outcome::decode(**row) : std::nullopt;
   if (*row && !outcome) return give_up(frame, "the outcome of its last request cannot be read");
   if (outcome && outcome->session == ticket->session && outcome->answered > answered) {
@@ -103,6 +106,7 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
     answered = outcome->answered;
     continuation.values = *values;
     continuation.standing = outcome->standing;
+    has_committed = !outcome->standing.owes_ready;
   } else if (frame.is_copying) {
     return cannot_go_on("a COPY or a stream of changes was under way");
   } else if (frame.received > frame.marked && !continuation.standing.is_pinned) {
@@ -110,10 +114,13 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   }
   continuation.standing.is_pinned |= frame.kept_from > answered;
   continuation.is_cancelled = frame.cancelled > answered;
-  if (!continuation.standing.is_pinned) {
-    stream.resume_from(answered);
-    return nullptr;
+  if (has_committed) {  // Even a session that ends must have its Sync answered (FW1).
+    if (frame.kept_from > answered) return in_doubt("the rest of a request that has committed is gone");
+    stream.last_commit = {stream.reply_offset(),
+                          continuation.standing.transaction != Standing::Transaction::none};
   }
+  if (has_committed || !continuation.standing.is_pinned) stream.resume_from(answered);
+  if (!continuation.standing.is_pinned) return nullptr;
   return cannot_go_on(
       frame.kept_from > answered
           ? "its last request was too large to be sent again"

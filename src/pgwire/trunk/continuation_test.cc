@@ -1,10 +1,8 @@
 // N11 and N12: what becomes of a session, and of its requests in flight, when its gateway loses the primary.
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "io/random.h"
-#include "pgwire/testing/test_gateway.h"
+#include "pgwire/testing/gateway_scene.h"
 #include "pgwire/trunk/fields.h"
 #include "pgwire/trunk/session_entries.h"
 #include "txn/outcomes/outcomes.h"
@@ -12,55 +10,7 @@
 namespace spillway::pgwire {
 namespace {
 
-using namespace std::chrono_literals;
-
-const std::string sync_message = frame('S');
-constexpr io::Duration a_moment = 25ms;
-
-// A resumed session reports its settings again.
-std::string next_answer(TestClient& client) {
-  static const std::regex report(R"(S\(\w+\) )");
-  return std::regex_replace(client.replies(5s), report, "");
-}
-
-std::string ask(TestClient& client, std::string_view text) {
-  client.send(query_message(text));
-  return next_answer(client);
-}
-
-std::string value_of(TestClient& client, std::string_view text) {
-  const std::string answer = ask(client, text);
-  const size_t begin = answer.find("D(");
-  return begin == std::string::npos ? answer : answer.substr(begin + 2, answer.rfind(") C(") - begin - 2);
-}
-
-struct Scene {
-  // The primary serves them, and the gateway hears nothing of it.
-  void send_unheard(Bytes messages) {
-    gateway.go_deaf();
-    client.send(messages);
-    ASSERT_OK(io::sleep_for(a_moment));
-  }
-  void stall_log() const { server.database.storage().pause(); }
-  std::string rows() const {
-    TestClient direct = server.log_in();
-    return value_of(direct, "SELECT count(*) FROM t");
-  }
-
-  TestServer& server;
-  TestGateway gateway{server};
-  TestClient client = gateway.log_in();
-};
-
-// Its table has no unique key but the one that it draws itself, so a double run shows.
-template <typename Story>
-void with_gateway(Story story) {
-  with_server({}, [&](TestServer& server) {
-    Scene scene{server};
-    ask(scene.client, "CREATE TABLE t (id serial PRIMARY KEY, n int CHECK (n >= 0))");
-    story(scene, scene.client);
-  });
-}
+using namespace gateway_scene;
 
 TEST(Continuation, AnIdleSessionKeepsItsIdSettingsStatementsAndCurrval) {
   with_gateway([](Scene& scene, TestClient& /*client*/) {
@@ -146,6 +96,41 @@ TEST(Continuation, HundredsOfCommitsInFlightAreAllAnswered) {
     scene.gateway.fail_over();
     for (int i = 0; i < count; ++i) ASSERT_EQ(next_answer(client), "C(BEGIN) C(INSERT 0 1) C(COMMIT) Z(I)");
     EXPECT_EQ(scene.rows(), "250");
+  });
+}
+
+// RC2. The gateway has the long reply, and has not said so.
+TEST(Continuation, RepliesThatHaveArrivedDoNotCostALaterCommitItsOwn) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    client.send(query_message("SELECT repeat('x', 4000)") +
+                query_message("INSERT INTO t (n) SELECT 1 FROM pg_sleep(1)"));
+    EXPECT_THAT(next_answer(client), testing::EndsWith("C(SELECT 1) Z(I)"));
+    scene.gateway.go_deaf();
+    ASSERT_OK(io::sleep_for(2s));
+    scene.gateway.fail_over();
+    EXPECT_EQ(next_answer(client), "C(INSERT 0 1) Z(I)");
+    EXPECT_EQ(scene.rows(), "1");
+  });
+}
+
+// RC2. The first answer finds no credit while the second request runs.
+TEST(Continuation, ACommitBehindAnswersThatCouldNotLeaveRecordsThose) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    const auto read = [&](size_t bytes) {
+      const size_t before = scene.gateway.stream().replies.size();
+      client.send(query_message(fmt::format("SELECT repeat('x', {})", bytes)));
+      EXPECT_OK(io::sleep_for(a_moment));
+      return scene.gateway.stream().replies.size() - before - bytes;
+    };
+    const size_t overhead = read(1);
+    read(TestGateway::reply_window_bytes - scene.gateway.stream().replies.size() - overhead);
+    scene.send_unheard(query_message("INSERT INTO t (n) VALUES (1)") +
+                       query_message("INSERT INTO t (n) SELECT 1 FROM pg_sleep(1)"));
+    ASSERT_OK(io::sleep_for(2s));
+    scene.gateway.fail_over();
+    for (int count = 0; count < 2; ++count) client.replies();
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(next_answer(client), "C(INSERT 0 1) Z(I)");
+    EXPECT_EQ(scene.rows(), "2");
   });
 }
 
@@ -237,10 +222,19 @@ TEST(Continuation, WhatTakesEffectApartFromItsTransactionIsNotDoneAgain) {
                            "SELECT pg_create_logical_replication_slot('new', 'pgoutput')"}) {
     with_gateway([&](Scene& scene, TestClient& client) {
       ask(client, "SELECT pg_create_logical_replication_slot('old', 'pgoutput')");
-      scene.send_unheard(query_message(text));
+      scene.send_unheard(query_message(fmt::format("{}, pg_sleep(9)", text)));
       ASSERT_OK(io::sleep_for(1s));
       scene.gateway.fail_over();
       EXPECT_EQ(next_answer(client), "E(FATAL 08007) closed") << text;
+    });
+    with_gateway([&](Scene& scene, TestClient& client) {
+      ask(client, "SELECT pg_create_logical_replication_slot('old', 'pgoutput')");
+      scene.send_unheard(query_message(text));
+      ASSERT_OK(io::sleep_for(1s));
+      scene.server.log_in().query("SELECT setval('t_id_seq', 20)");
+      scene.gateway.fail_over();
+      EXPECT_THAT(next_answer(client), testing::EndsWith("C(SELECT 1) Z(I)")) << text;
+      EXPECT_EQ(value_of(client, "SELECT nextval('t_id_seq') > 20"), "t");
     });
   }
 }
@@ -381,7 +375,7 @@ TEST(Continuation, NoSessionGoesOnInALogThatHasGoneBack) {
   });
 }
 
-TEST(Continuation, AfterOutcomesHaveExpiredOnlyAnIdleSessionGoesOn) {
+TEST(Continuation, AfterOutcomesHaveExpiredNoSessionGoesOn) {
   with_gateway([](Scene& scene, TestClient& client) {
     TestClient idle = scene.gateway.log_in();
     scene.send_unheard(query_message("INSERT INTO t (n) VALUES (1)"));
@@ -389,7 +383,8 @@ TEST(Continuation, AfterOutcomesHaveExpiredOnlyAnIdleSessionGoesOn) {
     ASSERT_OK(io::sleep_for(3 * txn::Outcomes::time_to_keep));
     scene.gateway.connect_again();
     EXPECT_EQ(next_answer(client), "E(FATAL 08007) closed");
-    EXPECT_EQ(value_of(idle, "SELECT count(*) FROM t"), "1");
+    EXPECT_EQ(next_answer(idle), "E(FATAL 57P01) closed");
+    EXPECT_EQ(scene.rows(), "1");
   });
 }
 
@@ -421,6 +416,28 @@ TEST(Continuation, AGatewayCanNeitherAlterWhatItKeepsNorGiveItToAnotherStream) {
       EXPECT_EQ(next_answer(client), "E(FATAL 57P01) closed");
     });
   }
+}
+
+TEST(Continuation, ASessionKeepsItsPlaceThoughANewcomerHasFilledTheLimit) {
+  with_server({.password = "secret"}, [](TestServer& server) {
+    TestGateway gateway(server);
+    const auto log_in = [](TestClient& client, std::string_view user) {
+      return client.log_in_with("secret", startup_packet(user, "user"), 5s);
+    };
+    TestClient administrator = gateway.open();
+    ASSERT_EQ(log_in(administrator, "spillway"), "ready");
+    ask(administrator, "CREATE DATABASE till ALIAS_OF spillway");
+    ask(administrator, "CREATE ROLE till LOGIN PASSWORD 'secret' CONNECTION LIMIT 1");
+    TestClient client = gateway.open();
+    ASSERT_EQ(log_in(client, "till"), "ready");
+    server.fail_over();
+    TestClient newcomer = server.connect();
+    ASSERT_EQ(log_in(newcomer, "till"), "ready");
+    gateway.connect_again();
+    EXPECT_EQ(value_of(client, "SELECT 1"), "1");
+    TestClient late = server.connect();
+    EXPECT_THAT(log_in(late, "till"), testing::HasSubstr("E(FATAL 53300)"));
+  });
 }
 
 // N16.

@@ -3,8 +3,7 @@
 //   TF1. A place in a stream is an offset: the number of bytes before it in that direction, counted from the
 //        client's startup packet on. Offsets go on across failovers, and the gateway never looks for requests.
 //   TF2. A receiver takes in a whole batch or nothing of it. So replies and their Mark arrive together.
-//   TF3. A gateway opens with Hello, and sends no other frame before Welcome. The first fields of those two, and
-//        Refusal, never change. What a later version adds is sent only if both ends speak that version.
+//   TF3. A gateway opens with Hello, and sends no other frame before Welcome.
 //   TF4. Frames point into the bytes that they were read from.
 #pragma once
 
@@ -21,9 +20,6 @@
 #include "io/channel/channel.h"
 
 namespace spillway::pgwire::trunk {
-
-inline constexpr uint32_t oldest_version = 1;
-inline constexpr uint32_t newest_version = 1;
 
 // The type of a message of the channel. The batch is its payload.
 inline constexpr io::MessageType batch_message = 1;
@@ -49,15 +45,11 @@ inline constexpr uint16_t max_trunks = 1024;      // Of one gateway. Indexes are
 
 // It ends any earlier connection of the same trunk, with all its sessions. So close that one first.
 struct Hello {
-  uint32_t oldest_version = trunk::oldest_version;
-  uint32_t newest_version = trunk::newest_version;
   GatewayId gateway{};
   uint16_t index = 0;
   Bytes name{};  // For the log.
 
-  static auto fields(auto& f) {
-    return std::tie(f.oldest_version, f.newest_version, f.gateway, f.index, f.name);
-  }
+  static auto fields(auto& f) { return std::tie(f.gateway, f.index, f.name); }
 };
 
 // A new client. Its Data begins with its startup packet, after any request for encryption.
@@ -86,16 +78,17 @@ struct Resume {
   uint64_t kept_from = 0;   // The requests before it cannot be sent again. Usually it is `answered`.
   uint64_t cancelled = 0;   // The client has asked to cancel what it had sent before this offset.
   bool is_copying = false;  // A CopyInResponse, CopyOutResponse or CopyBothResponse has come since that Mark.
-  uint64_t reply_limit = 0;  // As in Credit.
-  bool is_idle = false;      // No byte from `answered` on has been sent to any primary.
+  uint64_t reply_limit = 0;    // As in Credit.
+  bool is_idle = false;        // No byte from `answered` on has been sent to any primary.
+  bool has_committed = false;  // As in that Mark.
 
   static auto fields(auto& f) {
     return std::tie(f.stream, f.state, f.mark, f.answered, f.marked, f.received, f.kept_from, f.cancelled,
-                    f.is_copying, f.reply_limit, f.is_idle);
+                    f.is_copying, f.reply_limit, f.is_idle, f.has_committed);
   }
 };
 
-// The next bytes of the client.
+// The next bytes of the client. Without any, it only acknowledges replies.
 struct Data {
   StreamId stream{};
   uint64_t received = 0;  // As in Resume. No commit needs to record the replies before it any more.
@@ -146,11 +139,10 @@ struct Credit {
 // A standby only sends heartbeats, until it leads. A primary that stands down closes its trunks without a word to
 // any client. Of two that have sent Welcome, the one with the higher epoch leads.
 struct Welcome {
-  uint32_t version = newest_version;
   Epoch epoch{};
   uint16_t workers = 0;  // That serve clients. A trunk keeps one of them busy at most.
 
-  static auto fields(auto& f) { return std::tie(f.version, f.epoch, f.workers); }
+  static auto fields(auto& f) { return std::tie(f.epoch, f.workers); }
 };
 
 // In place of Welcome.
@@ -193,8 +185,10 @@ struct Mark {
   uint64_t answered = 0;
   Bytes note{};     // For Resume. It says how the transaction stands, and how far the log had come.
   Bytes changes{};  // For SavedSession::apply(). Usually empty.
+  // The last reply is the completion of a commit, whose request has not ended (FW1 in farewell.h).
+  bool has_committed = false;
 
-  static auto fields(auto& f) { return std::tie(f.stream, f.answered, f.note, f.changes); }
+  static auto fields(auto& f) { return std::tie(f.stream, f.answered, f.note, f.changes, f.has_committed); }
 };
 
 // The stream's last frame. Frames for it that are still on their way are ignored.

@@ -7,19 +7,19 @@
 namespace spillway::pgwire::trunk {
 namespace {
 
-// A gateway must work with the next release too, and that must read this one's outcomes (R20).
+// A change of the frames needs a new version of the channel, and outcomes are a stored format.
 TEST(Frames, TheirBytesStayAsTheyAre) {
   constexpr StreamId stream{5};
   std::string up;
   for (const GatewayFrame& frame : std::initializer_list<GatewayFrame>{
-           Hello{1, 2, GatewayId{300}, 4, "g"}, Open{stream, "h", 6, true, "c", 7},
-           Resume{stream, "s", "m", 1, 2, 3, 4, 6, true, 7, false}, Data{stream, 1, "d"}, Close{stream, true},
-           Cancel{1, 2, 3}, Silence{stream, 1, true}, Credit{stream, 9}})
+           Hello{GatewayId{300}, 4, "g"}, Open{stream, "h", 6, true, "c", 7},
+           Resume{stream, "s", "m", 1, 2, 3, 4, 6, true, 7, false, true}, Data{stream, 1, "d"},
+           Close{stream, true}, Cancel{1, 2, 3}, Silence{stream, 1, true}, Credit{stream, 9}})
     put_gateway_frame(up, frame);
   EXPECT_EQ(to_hex(up),
-            "000102ac02040167"
+            "00ac02040167"
             "010501680601016307"
-            "02050173016d0102030406010700"
+            "02050173016d010203040601070001"
             "0305010164"
             "040501"
             "05010203"
@@ -27,17 +27,17 @@ TEST(Frames, TheirBytesStayAsTheyAre) {
             "070509");
   std::string down;
   for (const PrimaryFrame& frame : std::initializer_list<PrimaryFrame>{
-           Welcome{1, Epoch{2}, 3}, Refusal{"r"}, Admitted{stream, 1, 2}, Resumed{stream, 1, 2},
-           Reply{stream, "r"}, Mark{stream, 1, "n", "c"}, Closed{stream, true}, Cancelled{1},
+           Welcome{Epoch{2}, 3}, Refusal{"r"}, Admitted{stream, 1, 2}, Resumed{stream, 1, 2},
+           Reply{stream, "r"}, Mark{stream, 1, "n", "c", true}, Closed{stream, true}, Cancelled{1},
            Probe{stream, true}, Credit{stream, 9}})
     put_primary_frame(down, frame);
   EXPECT_EQ(to_hex(down),
-            "00010203"
+            "000203"
             "010172"
             "02050102"
             "03050102"
             "04050172"
-            "050501016e0163"
+            "050501016e016301"
             "060501"
             "0701"
             "080501"

@@ -17,7 +17,6 @@
 namespace spillway::pgwire::trunk {
 namespace {
 
-constexpr size_t fixed_bytes = 28;
 constexpr uint8_t answer_flag = 1;
 constexpr uint8_t unnamed_flag = 2;
 

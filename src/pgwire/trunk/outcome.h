@@ -11,6 +11,7 @@ namespace spillway::pgwire::trunk {
 
 struct Outcome {
   static constexpr size_t max_bytes = 3 * KiB;
+  static constexpr size_t fixed_bytes = 28;  // Of a row, beside its changes and its summary.
 
   // It appends to `row`.
   void encode(std::string& row) const;
@@ -23,7 +24,7 @@ struct Outcome {
   uint64_t replied = 0;  // The end of the replies up to that message, without a ReadyForQuery of its own.
   Standing standing;
   bool has_lost_unnamed = false;  // The gateway may have an older unnamed statement than the session had.
-  Bytes summary;                  // Of the replies before `replied` that the gateway may lack (summary.h).
+  Bytes summary;                  // Of the replies before `replied`, or of the last of them (summary.h).
   Bytes changes;                  // Those that the gateway may lack.
 };
 

@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "base/memory_account.h"
+#include "pgwire/trunk/farewell.h"
 #include "pgwire/trunk/fields.h"
 #include "pgwire/trunk/outcome.h"
 #include "pgwire/trunk/summary.h"
@@ -37,6 +40,7 @@ Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection,
   CHECK(!stream.is_detached());
   Ticket ticket = continuation.ticket;
   ticket.era = raw(era());
+  ticket.database_id = raw(connection.session().activity().database_oid());
   put_ticket(next_changes_, ticket, term_.signer);
   put_timeline(next_changes_, term_.lineage);
   std::string all;
@@ -49,9 +53,53 @@ Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection,
 }
 
 Recorder::~Recorder() {
+  if (stream_.may_resume() && !stream_.has_client_closed()) {
+    const Trunk& trunk = stream_.trunk();
+    term_.sessions.absent().add(connection_.session().activity(), trunk.name(), trunk.end_of_absence());
+  }
   txn::set_outcome_source(session_.transaction(), nullptr);
   transport_.set_observer(nullptr);
   stream_.set_owner(nullptr);
+}
+
+sql::Failure Recorder::heed_stops(Continuation& continuation) {
+  const auto farewell = [](std::string_view reason) {
+    return failure(sqlstate::admin_shutdown, "terminating connection because {}", reason);
+  };
+  const sql::Activity& activity = connection_.session().activity();
+  if (raw(activity.database_oid()) != continuation.ticket.database_id)
+    return farewell("its database was dropped or renamed");
+  const Result<sql::Stop> stop = term_.sessions.stops().find(activity.backend_id());
+  if (!stop.ok()) return farewell("its session may have been ended");
+  const auto has_right = [&](const std::string& role) {
+    return term_.engine.may_stop(role, activity.user());
+  };
+  if (stop->has_ended || std::ranges::any_of(stop->ended_by, has_right))
+    return farewell("its session has been ended");
+
+  std::ranges::copy_if(stop->cancelled, std::back_inserter(cancels_),
+                       [this](uint64_t request) { return request >= stream_.read_offset(); });
+  std::ranges::sort(cancels_);
+  // That is the cancel request of which the gateway knows, and one stops only one request.
+  if (!cancels_.empty()) continuation.is_cancelled = false;
+  split_before_next_cancel();
+  return nullptr;
+}
+
+// A request that is to be cancelled arrives apart from those before it.
+void Recorder::split_before_next_cancel() {
+  const auto next = std::ranges::upper_bound(cancels_, stream_.read_offset());
+  if (next != cancels_.end()) stream_.split_reads_at(*next);
+}
+
+void Recorder::note_arrival() {
+  if (cancels_.empty()) [[likely]] {
+    return;
+  }
+  const auto later = std::ranges::lower_bound(cancels_, stream_.read_offset());
+  if (later != cancels_.begin() && *std::prev(later) >= consumed()) connection_.session().cancel();
+  cancels_.erase(cancels_.begin(), later);
+  split_before_next_cancel();
 }
 
 sql::Failure Recorder::restore(const Continuation& continuation) {
@@ -119,8 +167,18 @@ void Recorder::gather_changes() {
   if (has_too_much_state_) next_changes_ = {};
 }
 
+// As in PostgreSQL, a farewell that ends a later statement is that statement's error.
+void Recorder::note_farewell(sql::SqlError& farewell) {
+  note_failure(farewell);
+  if (served_ == consumed() && !stream_.is_detached()) answer_last_commit(stream_, transport_, farewell);
+}
+
 void Recorder::note_progress() {
-  if (!transport_.replies().bytes().empty() || !knows_offsets() || connection_.has_ended()) return;  // RC1.
+  if (connection_.has_ended()) return;
+  served_ = consumed();
+  if (!transport_.replies().bytes().empty()) return;  // RC1.
+  stream_.note_start_of_work(served_);
+  if (!knows_offsets()) return;
   gather_changes();
   const std::tuple place(stream_.reply_offset() + connection_.deferred_replies().size(), consumed(),
                          standing().to_byte());
@@ -173,11 +231,10 @@ bool Recorder::gateway_may_lack(Change& change) const {
 Bytes Recorder::outcome() {
   const auto refusal = MemoryRefusal::forbidden();
   const Outcome unknown{.session = id_, .answered = consumed()};
+  if (session_.answer_of_commit() != nullptr) stream_.note_start_of_work(unknown.answered);
   row_.clear();
-  if (!write_answer(unknown) || row_.size() > Outcome::max_bytes) {
-    row_ = {};
-    unknown.encode(row_);
-  }
+  if (!write_answer(unknown)) unknown.encode(row_);
+  CHECK(row_.size() <= Outcome::max_bytes);
   return row_;
 }
 
@@ -187,22 +244,23 @@ void Recorder::summarise_placed_replies() {
   const uint64_t begin = stream_.reply_offset() - sent.size();
   const bool is_mostly_needless =
       begin + begin >= summary_begin_ + summary_end_ && begin <= stream_.acknowledged();
-  if (summary_end_ <= begin || is_mostly_needless || summary_.size() > Outcome::max_bytes) {
+  if (summary_end_ <= begin || is_mostly_needless) {
     summary_.clear();
     summary_begin_ = summary_end_ = begin;
   }
   uint64_t offset = begin;
-  for (const Bytes part : {sent, connection_.deferred_replies()}) {
+  for (const Bytes part : {sent, transport_.backlog(), connection_.deferred_replies()}) {
     if (summary_end_ < offset + part.size()) put_summary(summary_, part.substr(summary_end_ - offset));
     offset += part.size();
     summary_end_ = std::max(summary_end_, offset);
   }
+  summary_.erase(0, summary_.size() - end_of_summary(summary_, Outcome::max_bytes).size());
 }
 
 // RC2.
 bool Recorder::write_answer(Outcome outcome) {
   const sql::CommitAnswer* const answer = session_.answer_of_commit();
-  if (answer == nullptr || !knows_offsets()) return false;
+  if (answer == nullptr || stream_.is_writing()) return false;
   gather_changes();
   if (has_too_much_state_) return false;
 
@@ -218,6 +276,7 @@ bool Recorder::write_answer(Outcome outcome) {
 
   std::string changes = gateway_may_lack(of_profile_) ? profile_changes_ : std::string();
   if (gateway_may_lack(of_sequences_)) put_sequences(changes, gathered_.sequences);
+  if (Outcome::fixed_bytes + changes.size() > Outcome::max_bytes) return false;
 
   outcome.has_answer = true;
   outcome.replied = summary_end_ + unsent.size() + completion.bytes().size();
@@ -227,7 +286,10 @@ bool Recorder::write_answer(Outcome outcome) {
     outcome.standing.modes = session_.modes_to_chain(/*commits=*/true);
   }
   outcome.has_lost_unnamed = gateway_may_lack(of_unnamed_);
-  outcome.summary = summary_;
+  if (!answer->ends_request) stream_.last_commit = {outcome.replied, answer->chains};
+  // The gateway may well have the earlier replies, although it has not said so.
+  const size_t room = Outcome::max_bytes - Outcome::fixed_bytes - changes.size();
+  outcome.summary = end_of_summary(summary_, room);
   outcome.changes = changes;
   outcome.encode(row_);
   return true;

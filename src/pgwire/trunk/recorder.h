@@ -1,13 +1,17 @@
 // Recorder follows a session that comes through a gateway, so that another can take its place at any moment. It
 // tells the gateway how the session stands after its replies, and has each commit record what the gateway may lack.
 //   RC1. A checkpoint is made only between two messages, when all replies so far have a final place in the stream.
-//   RC2. The outcome of a commit has all replies and changes since the last that the gateway has acknowledged, or
-//        says that it has not. So it covers the earlier requests that are in flight, the failed ones too.
+//   RC2. The outcome of a commit has all changes since the last that the gateway has acknowledged, and as many of
+//        the last replies as fit, or says that it has not. So it covers the earlier requests that are in flight,
+//        the failed ones too.
 //   RC3. A client is never told that this node has lost the lead or the fate of a commit, since its gateway can
 //        find out more. The stream is detached instead.
+//   RC4. No session goes on that has been ended for good, and no request runs again that was cancelled
+//        (sql/activity/stops.h).
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "pgwire/queries/connection.h"
 #include "pgwire/trunk/continuation.h"
@@ -26,7 +30,9 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   Recorder& operator=(const Recorder&) = delete;
   ~Recorder() override;
 
-  // Gives the connection the state of the session that it continues. A failure is the client's farewell.
+  // These two are for a session that is resumed, in this order. A failure is the client's farewell.
+  [[nodiscard]] sql::Failure heed_stops(Continuation& continuation);  // RC4 and TK3.
+  // Gives the connection the state of the session that it continues.
   [[nodiscard]] sql::Failure restore(const Continuation& continuation);
 
  private:
@@ -38,6 +44,8 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
     uint64_t offset = never;
   };
 
+  void note_arrival() override;
+  void note_farewell(sql::SqlError& farewell) override;
   void note_progress() override;
   void note_failure(const sql::SqlError& failure) override;
 
@@ -51,6 +59,7 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
 
   bool knows_offsets() const { return !transport_.has_backlog() && !stream_.is_writing(); }
   uint64_t consumed() const { return stream_.read_offset() - transport_.inbox().unread().size(); }
+  void split_before_next_cancel();
   Standing standing() const;
   void gather_changes();
   bool gateway_may_lack(Change& change) const;
@@ -65,6 +74,9 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   const Term& term_;
   const txn::Outcomes::Hold outcomes_;
   const SessionId id_;
+
+  std::vector<uint64_t> cancels_;  // Where the requests begin that must not run again, in their order.
+  uint64_t served_ = 0;            // The end of a message that was served in full.
 
   SessionValues gathered_;
   std::string next_changes_;  // They lead to `gathered_`, and go with the next checkpoint.

@@ -1,4 +1,4 @@
-// An entry's name is a letter, and for a named statement that name. These formats are part of the link's version.
+// An entry's name is a letter, and for a named statement that name.
 #include "pgwire/trunk/session_entries.h"
 
 #include <algorithm>

@@ -37,7 +37,7 @@ Stream::Stream(std::shared_ptr<Trunk> trunk, StreamId id, uint64_t replied, uint
 
 Stream::~Stream() {
   CHECK(owner_ == nullptr);
-  outbox_.put(Closed{.stream = id_, .may_resume = is_detached_});
+  outbox_.put(Closed{.stream = id_, .may_resume = may_resume()});
   trunk_->forget(id_);
 }
 
@@ -45,9 +45,11 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
   while (!is_shut_down_) {
     const bool is_held = trunk_->is_draining() && owner_ != nullptr && owner_->is_between_transactions();
     if (input_taken_ < input_.size() && !is_held) {
+      if (split_ > read_) buffer = buffer.first(std::min<uint64_t>(buffer.size(), split_ - read_));
       const size_t count = input_.copy(buffer.data(), buffer.size(), input_taken_);
       input_taken_ += count;
       read_ += count;
+      work_end_.store(read_, std::memory_order_relaxed);
       if (input_taken_ == input_.size()) {
         empty_out(input_);
         input_taken_ = 0;
@@ -151,7 +153,11 @@ void Stream::send_due_checkpoints() {
   for (auto later = std::next(checkpoints_.begin()); later != end; ++later) changes += later->changes;
   const bool is_with_reply = batch_of_last_reply_ == outbox_.batch_number();
   const std::string note = owner_->note_for(last.standing);
-  outbox_.put(Mark{.stream = id_, .answered = last.answered, .note = note, .changes = changes});
+  outbox_.put(Mark{.stream = id_,
+                   .answered = last.answered,
+                   .note = note,
+                   .changes = changes,
+                   .has_committed = last_commit.replied == replied_});
   if (!changes.empty()) owner_->on_changes_sent(is_with_reply ? replied_ : replied_ + 1);
   checkpoints_.erase(checkpoints_.begin(), end);
 }
@@ -202,6 +208,11 @@ void Stream::set_owner(Owner* owner) {
   trunk_->count_session(owner != nullptr);
 }
 
+std::optional<uint64_t> Stream::request_under_way() const {
+  const uint64_t begin = work_begin_.load(std::memory_order_relaxed);
+  return begin < work_end_.load(std::memory_order_relaxed) ? std::optional(begin) : std::nullopt;
+}
+
 void Stream::note_login(uint32_t backend_id, uint32_t secret) {
   outbox_.put(Admitted{.stream = id_, .backend_id = backend_id, .secret = secret});
 }
@@ -222,8 +233,9 @@ bool Stream::is_busy() const {
 
 // A gateway that is heard answers for its client, a little late.
 io::Silence Stream::probe_peer() {
-  if (const io::Duration length = outbox_.silence_of_gateway(); length >= silence_before_probes)
-    return {.length = length, .is_despite_probes = true};
+  const io::Duration length = outbox_.silence_of_gateway();
+  is_gateway_silent_ = length >= silence_before_probes;
+  if (length >= silence_before_probes) return {.length = length, .is_despite_probes = true};
   outbox_.put_probe({.stream = id_});
   const std::scoped_lock lock(latch_);
   const io::Duration age = io::now() - silence_reported_at_;
@@ -231,7 +243,10 @@ io::Silence Stream::probe_peer() {
   return {.length = silence_.length + age, .is_despite_probes = silence_.is_despite_probes};
 }
 
-void Stream::stop_probing() { outbox_.put_probe({.stream = id_, .stops = true}); }
+void Stream::stop_probing() {
+  is_gateway_silent_ = false;
+  outbox_.put_probe({.stream = id_, .stops = true});
+}
 
 void Stream::take(const Silence& silence) {
   const std::scoped_lock lock(latch_);

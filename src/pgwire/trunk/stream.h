@@ -33,7 +33,13 @@ struct Checkpoint {
   std::string changes;
 };
 
-class Stream final : public io::Socket {
+// A commit by an Execute, whose request goes on.
+struct LastCommit {
+  uint64_t replied = UINT64_MAX;  // The end of its completion.
+  bool chains = false;
+};
+
+class Stream final : public GatewaySocket {
  public:
   // What its session wants to know.
   class Owner {
@@ -64,6 +70,7 @@ class Stream final : public io::Socket {
   io::Silence probe_peer() override;
   void stop_probing() override;
   io::Address peer() const override { return origin.address; }
+  std::optional<uint64_t> request_under_way() const override;
 
   // ---- For its session
 
@@ -76,6 +83,10 @@ class Stream final : public io::Socket {
   void resume_from(uint64_t offset);
 
   uint64_t read_offset() const { return read_; }
+  // No read goes across that offset.
+  void split_reads_at(uint64_t offset) { split_ = offset; }
+  // What the client has sent before that offset is done with.
+  void note_start_of_work(uint64_t offset) { work_begin_.store(offset, std::memory_order_relaxed); }
   uint64_t reply_offset() const { return replied_; }
   bool is_writing() const { return is_writing_; }
   uint64_t acknowledged() const { return acknowledged_; }
@@ -87,7 +98,11 @@ class Stream final : public io::Socket {
   std::string drop_checkpoints();
 
   void detach();
+  bool has_client_closed() const { return has_client_closed_; }
   bool is_detached() const { return is_detached_; }
+  // Whether its gateway may bring the session back. One that was hung up on for the gateway's silence goes on as if
+  // the trunk had broken, since its client lives.
+  bool may_resume() const { return is_detached_ || (is_shut_down_ && is_gateway_silent_); }
 
   // ---- For its trunk
 
@@ -100,6 +115,7 @@ class Stream final : public io::Socket {
   bool is_busy() const;
 
   Origin origin;  // It is set before the stream is shown to any other thread.
+  LastCommit last_commit;
 
  private:
   static constexpr size_t widest_window_bytes = 256 * KiB;
@@ -124,6 +140,9 @@ class Stream final : public io::Socket {
   uint64_t request_limit_ = first_request_limit;
   size_t window_bytes_ = first_request_limit;
   MemoryReservation wider_window_;
+  std::atomic<uint64_t> work_begin_ = 0;
+  std::atomic<uint64_t> work_end_ = 0;
+  uint64_t split_ = 0;
   bool is_reading_ = false;
   io::Wakeup readable_;
 
@@ -141,6 +160,7 @@ class Stream final : public io::Socket {
   std::atomic<bool> has_client_closed_ = false;
   std::atomic<bool> is_shut_down_ = false;
   std::atomic<bool> has_stopped_reading_ = false;
+  std::atomic<bool> is_gateway_silent_ = false;  // At the last probe.
 
   Latch latch_;  // For these two.
   io::Silence silence_;

@@ -89,6 +89,15 @@ void put_summary(std::string& summary, Bytes replies) {
   put_runs(summary, {uncommon, replies.data()});
 }
 
+Bytes end_of_summary(Bytes summary, size_t most_bytes) {
+  size_t begin = 0;
+  while (begin + most_bytes < summary.size()) {
+    const auto code = static_cast<uint8_t>(summary[begin]);
+    begin += code < first_code_of_a_run ? 1 : code - first_code_of_a_run + 2;
+  }
+  return summary.substr(begin);
+}
+
 std::optional<std::string> expand_summary(Bytes summary) {
   std::string replies;
   while (!summary.empty()) {

@@ -10,7 +10,9 @@ Term::Term(io::Environment& environment, sql::Engine& engine, const Signer& sign
       signer(signer),
       handlers(std::move(handlers)),
       lineage(txn::DatabaseParts::lineage_of(engine.database())),
-      outcomes(environment, engine.database()) {}
+      sessions(engine.sessions()),
+      outcomes(environment, engine.database()),
+      stop_store(environment, engine.database(), outcomes, sessions.stops()) {}
 
 Lsn Term::durable_end() const { return txn::DatabaseParts::durable_end_of(engine.database()); }
 

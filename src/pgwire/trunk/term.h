@@ -5,8 +5,10 @@
 #include <memory>
 
 #include "log/protocol/lineage.h"
+#include "pgwire/trunk/stop_store.h"
 #include "pgwire/trunk/ticket.h"
 #include "pgwire/wire/replies.h"
+#include "sql/activity/registry.h"
 #include "sql/session/engine.h"
 #include "txn/outcomes/outcomes.h"
 
@@ -38,7 +40,9 @@ struct Term {
   const Signer& signer;
   const Handlers handlers;
   const log::Lineage lineage;
+  sql::ActivityRegistry& sessions;
   txn::Outcomes outcomes;
+  StopStore stop_store;
 };
 
 }  // namespace spillway::pgwire::trunk

@@ -3,6 +3,7 @@
 //   TK1. A ticket is good for one stream of one start of one gateway.
 //   TK2. It grants nothing by itself. The role must still be the same, and must not have lost what would have
 //        closed the connection (Z9), even for a while. All other rights are read anew for every statement (Z5).
+//   TK3. It is good for no other database of the same name. DROP DATABASE does not wait for a session that is away.
 #pragma once
 
 #include <optional>
@@ -69,6 +70,7 @@ struct Ticket {
   bool writes_all_data = false;
 
   std::string database;
+  uint64_t database_id = 0;          // TK3.
   std::vector<NamedValue> defaults;  // Of the role and the database, as they were at the login.
   std::vector<NamedValue> startup_settings;
 
@@ -76,7 +78,8 @@ struct Ticket {
     return std::tie(t.gateway, t.trunk, t.stream, t.session, t.era, t.key.backend_id, t.key.secret,
                     t.client.host, t.client.port, t.user.name, t.user.access, t.user.is_superuser,
                     t.user.connection_limit, t.user.password, t.administrator_tag, t.role_created_at,
-                    t.role_lockouts, t.writes_all_data, t.database, t.defaults, t.startup_settings);
+                    t.role_lockouts, t.writes_all_data, t.database, t.database_id, t.defaults,
+                    t.startup_settings);
   }
 };
 

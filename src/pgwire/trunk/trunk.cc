@@ -11,6 +11,9 @@ namespace {
 
 constexpr size_t max_host_bytes = 255;
 constexpr size_t max_hash_bytes = 64;
+constexpr io::Duration time_to_load_stops = std::chrono::seconds(4);
+// A gateway resumes a thousand idle sessions of a trunk each second. It says nothing of clients that have left.
+constexpr io::Duration time_to_resume_all = std::chrono::seconds(15);
 constexpr io::Duration between_looks = std::chrono::milliseconds(1);
 
 // It goes into the log and into pg_stat_activity.
@@ -26,6 +29,7 @@ Status Trunk::run(io::WorkerSet& workers, std::shared_ptr<Trunk> predecessor,
   Status reason = serve(workers, predecessor.get());
   close();
   outbox_.close();
+  term_.sessions.absent().list_until(name(), end_of_absence());
   for (const auto& [id, stream] : streams_) stream->detach();
   std::unique_lock lock(latch_);
   channel_ = nullptr;
@@ -52,9 +56,11 @@ Status Trunk::serve(io::WorkerSet& workers, const Trunk* predecessor) {
          !predecessor->has_ended_.wait(io::after(heartbeat_interval)).ok()) {  // TR1.
     if (io::is_cancelled() || !channel_->is_open()) return {Code::unavailable, "the channel was closed"};
   }
-  ASSIGN_OR_RETURN(outcomes_, term_.outcomes.hold({raw(gateway_), index_}));
-  outbox_.put(Welcome{.version = version_,
-                      .epoch = term_.engine.database().epoch(),
+  term_.sessions.stops().ask_for_load();
+  ASSIGN_OR_RETURN(outcomes_, term_.outcomes.hold(name()));
+  RETURN_IF_ERROR(term_.sessions.stops().await_load(io::after(time_to_load_stops)));
+  term_.sessions.absent().list_until(name(), end_of_absence());
+  outbox_.put(Welcome{.epoch = term_.engine.database().epoch(),
                       .workers = static_cast<uint16_t>(workers.worker_count())});
   while (true) {
     outbox_.note_sign_of_life();
@@ -63,6 +69,10 @@ Status Trunk::serve(io::WorkerSet& workers, const Trunk* predecessor) {
     if (message.type != batch_message) return {Code::invalid_argument, "it has sent an unknown message"};
     RETURN_IF_ERROR(take_batch(message.payload));
   }
+}
+
+io::Instant Trunk::end_of_absence() const {
+  return io::after(is_open() ? time_to_resume_all : txn::Outcomes::time_to_keep);
 }
 
 Status Trunk::take_batch(Bytes batch) {

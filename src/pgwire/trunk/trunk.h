@@ -6,7 +6,6 @@
 //   TR3. A frame that breaks the protocol ends the connection. What a client sends can end only its own stream.
 #pragma once
 
-#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <string>
@@ -29,7 +28,6 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
       : term_(term),
         gateway_(hello.gateway),
         index_(hello.index),
-        version_(std::min(hello.newest_version, newest_version)),
         gateway_address_(channel.peer()),
         worker_(worker),
         channel_(&channel) {}
@@ -51,6 +49,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   const txn::Outcomes::Hold& outcomes() const { return outcomes_; }
   GatewayId gateway() const { return gateway_; }
   uint16_t index() const { return index_; }
+  txn::TrunkName name() const { return {raw(gateway_), index_}; }
+  // For how long a session that has left it is listed as absent.
+  io::Instant end_of_absence() const;
   Outbox& outbox() { return outbox_; }
   bool is_draining() const { return is_draining_; }
   void count_session(bool begins);
@@ -73,7 +74,6 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   Term& term_;
   const GatewayId gateway_;
   const uint16_t index_;
-  const uint32_t version_;
   const io::Address gateway_address_;
   const size_t worker_;
   Outbox outbox_;

@@ -74,11 +74,8 @@ TEST(Trunk, AFrameAgainstTheProtocolEndsTheConnectionAndItsSessions) {
   }
 }
 
-TEST(Trunk, AGatewayOfAnotherVersionIsToldWhichOnesThereAre) {
+TEST(Trunk, AGatewayThatDoesNotGreetIsRefused) {
   with_trunk([](TestServer& /*server*/, TestGateway& gateway) {
-    EXPECT_EQ(gateway.greet(trunk::Hello{.newest_version = trunk::newest_version + 1}), "welcome");
-    EXPECT_THAT(gateway.greet(trunk::Hello{.oldest_version = 8, .newest_version = 9}),
-                HasSubstr("the gateway speaks versions 8 to 9, and this node 1 to 1"));
     EXPECT_THAT(gateway.greet(trunk::Cancel{}), HasSubstr("proper greeting"));
   });
 }

@@ -19,10 +19,6 @@ Result<Hello> receive_hello(io::Channel& channel) {
     const Hello* const hello = frame ? std::get_if<Hello>(&*frame) : nullptr;
     if (hello == nullptr || hello->index >= max_trunks || hello->name.size() > max_name_bytes)
       return error(Code::invalid_argument, "it did not begin with a proper greeting");
-    if (hello->newest_version < oldest_version || hello->oldest_version > newest_version) {
-      return error(Code::invalid_argument, "the gateway speaks versions {} to {}, and this node {} to {}",
-                   hello->oldest_version, hello->newest_version, oldest_version, newest_version);
-    }
     return *hello;
   }
 }

@@ -20,6 +20,12 @@ struct GatewayLeg {
   std::string certificate_hash;
 };
 
+// The socket of such a client.
+class GatewaySocket : public io::Socket {
+ public:
+  virtual std::optional<uint64_t> request_under_way() const = 0;  // As of sql::Peer.
+};
+
 class Link final : public Transport {
  public:
   Link(io::WorkerSet& workers, std::unique_ptr<io::Socket> socket, MemoryBudget& budget,
@@ -37,6 +43,10 @@ class Link final : public Transport {
   void stop_probing() override { socket_->stop_probing(); }
   void stop_listening() override { socket_->stop_reading(); }
   void hang_up() override { socket_->shutdown(); }
+  std::optional<uint64_t> request_under_way() const override {
+    if (gateway_leg_ == nullptr) return std::nullopt;
+    return static_cast<const GatewaySocket&>(*socket_).request_under_way();
+  }
 
   // Null for a client that has come directly. It must outlive the link.
   const GatewayLeg* gateway_leg() const { return gateway_leg_; }
@@ -81,6 +91,7 @@ class Link final : public Transport {
   }
   void post(Bytes bytes) override;
   bool has_backlog() const override { return backlog_ != nullptr; }
+  Bytes backlog() const override { return backlog_ ? Bytes(*backlog_) : Bytes(); }
   Status send_backlog() override;
   Status send_replies_interruptibly(Listener listen) override;
   bool is_broken() const override { return !write_failure_.ok(); }

@@ -21,7 +21,11 @@ class Transport : public sql::Peer {
     // The connection is between two messages. No call may be left out after replies that end a request or a
     // Flush, and the task must not suspend between sending those and the call.
     virtual void note_progress() = 0;
-    // Replies that have not left are about to be dropped for this failure, or it is the farewell.
+    // Bytes have come from the client, and a cancel request would now count for them.
+    virtual void note_arrival() = 0;
+    // This is the last call, and the farewell follows the replies so far. It may add to those, or reword it.
+    virtual void note_farewell(sql::SqlError& farewell) = 0;
+    // Replies that have not left are about to be dropped for this failure.
     virtual void note_failure(const sql::SqlError& failure) = 0;
 
    protected:
@@ -34,6 +38,12 @@ class Transport : public sql::Peer {
   Replies& replies() { return replies_; }
 
   void set_observer(Observer* observer) { observer_ = observer; }
+  void note_arrival() {
+    if (observer_ != nullptr) observer_->note_arrival();
+  }
+  void note_farewell(sql::SqlError& farewell) {
+    if (observer_ != nullptr) observer_->note_farewell(farewell);
+  }
   void note_progress() {
     if (observer_ != nullptr) observer_->note_progress();
   }
@@ -50,6 +60,7 @@ class Transport : public sql::Peer {
   // before any replies. Any task may call it, unless another is waiting in one of the methods that send.
   virtual void post(Bytes bytes) = 0;
   virtual bool has_backlog() const = 0;
+  virtual Bytes backlog() const = 0;
   virtual Status send_backlog() = 0;
   // As send_replies(), from within a statement, which must heed its timeout even if the client has stopped
   // reading. After an interrupt it is not broken: the write goes on, and later ones wait for it.

@@ -239,11 +239,29 @@ std::optional<io::Address> Activity::client() const {
   return peer_ == nullptr ? std::nullopt : std::optional(peer_->address());
 }
 
+void Activity::interrupt() {
+  has_cancel_request_ = true;
+  transaction_.cancel();
+}
+
+bool Activity::cancel() {
+  const std::optional<uint64_t> request = peer_ == nullptr ? std::nullopt : peer_->request_under_way();
+  const bool is_noted = !request || registry_.stops().note_cancel(backend_id_, *request);
+  interrupt();
+  return is_noted;
+}
+
+bool Activity::terminate_for_good() {
+  const bool is_noted = registry_.stops().note_end(backend_id_, Stops::Importance::high);
+  terminate();
+  return is_noted;
+}
+
 void Activity::terminate() {
   io::Instant never = io::no_deadline;
   terminated_at_.compare_exchange_strong(never, io::now());
   is_terminated_ = true;
-  cancel();
+  interrupt();
   if (peer_ != nullptr) peer_->stop_listening();
 }
 
@@ -252,9 +270,15 @@ void Activity::end_if_abandoned() {
   if (!is_terminated()) {
     if (peer_->has_gone()) terminate();
   } else if (io::now() - terminated_at_.load() >= time_for_farewell) {
-    cancel();
+    interrupt();
     peer_->hang_up();
   }
+}
+
+void Activity::end_if_transaction_is_abandoned() {
+  const std::optional<io::Instant> began = transaction_began();
+  if (peer_ == nullptr || !began || !peer_->has_gone()) return;
+  if (std::exchange(abandoned_transaction_, began) == began) terminate();
 }
 
 bool Activity::end_if_idle_blocker(io::Instant blocked_after) {

@@ -35,7 +35,7 @@ enum class ActivityState : uint8_t { active, idle, idle_in_transaction, idle_in_
 std::string_view name_of(ActivityState state);
 
 // Waits for locks are in the LockReport.
-enum class WaitEvent : uint8_t { none, client_read, client_write, log, sleep };
+enum class WaitEvent : uint8_t { none, client_read, client_write, log, sleep, gateway };
 
 struct ActivityReport {
   int32_t backend_id = 0;
@@ -81,6 +81,7 @@ class Activity {
     return registry_;
   }
   const std::string& database() const { return database_; }
+  DatabaseOid database_oid() const { return database_oid_; }
   void set_database_oid(DatabaseOid oid) { database_oid_ = oid; }  // By the session, as it logs in.
   void show_query(std::string_view text);
   // The same without reading the text, which for a prepared statement is seldom in the processor's cache.
@@ -132,19 +133,23 @@ class Activity {
   // Their backend ids. Zero stands for work of the database's own.
   std::vector<int32_t> blockers() const;
 
-  void cancel() {
-    has_cancel_request_ = true;
-    transaction_.cancel();
-  }
+  // False if a gateway could have the request run again, since there is no room among the Stops.
+  bool cancel();
   // The engine forgets a cancel request at each step of a statement. This lasts for the client's whole
   // request.
   bool has_cancel_request() const { return has_cancel_request_; }
   void forget_cancel_request() { has_cancel_request_.store(false, std::memory_order_relaxed); }
   // Fails the running statement and every later one, and wakes the session if it waits for its client.
+  // A gateway that has not heard of this may resume the session.
   void terminate();
+  // The same, but it is noted among the Stops. False as for cancel().
+  bool terminate_for_good();
   bool is_terminated() const { return is_terminated_.load(); }
   // Terminates a session whose client has gone, and cuts off one that was terminated a while ago.
   void end_if_abandoned();
+  // For one task, which calls it now and then. It terminates a session whose client had gone at the last call
+  // already, in the same transaction. So what a client has sent before it left has a moment to commit.
+  void end_if_transaction_is_abandoned();
   // Terminates a session that blocks others, if it has been idle in its transaction for its
   // idle_blocker_timeout, and since before `blocked_after`. True if this call has done so.
   bool end_if_idle_blocker(io::Instant blocked_after);
@@ -153,6 +158,7 @@ class Activity {
   Peer* peer() const { return peer_; }
 
  private:
+  void interrupt();
   void read_clocks();
   void advance_clocks();
   void log_as_slow(io::Duration time, std::string_view outcome, std::string_view text);
@@ -188,6 +194,7 @@ class Activity {
   std::atomic<io::Instant> terminated_at_ = io::no_deadline;
   std::atomic<std::chrono::milliseconds> idle_blocker_timeout_{};
   std::atomic<bool> was_idle_blocker_ = false;
+  std::optional<io::Instant> abandoned_transaction_;  // When that began.
   std::string query_;
   std::string_view statement_;
   std::pair<const char*, int64_t> last_refused_;  // That statement's text, and its start.

@@ -79,8 +79,10 @@ ClientProber::Verdict ClientProber::probe(Activity& session, Watch& watch) {
   const bool is_gone =
       silence.is_despite_probes && silence.length >= longest_silence && now - watch.began >= shortest_watch;
   if (is_gone && now < watch.in_the_way_until) {
+    // It may be stuck in a write. And it must send no farewell, which a gateway that hears but is not heard
+    // would pass on to a client that could have gone on (N11).
+    peer->hang_up();
     session.terminate();
-    peer->hang_up();  // It may be stuck in a write, and nobody would hear its farewell.
     return Verdict::ended;
   }
   watch.next_probe = now + (is_gone ? between_rare_probes : between_rounds);

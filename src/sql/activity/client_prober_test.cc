@@ -29,6 +29,7 @@ class RemoteSession final : private Peer {
   void come_back() { silent_since_ = io::no_deadline; }
   bool is_cut_off() const { return is_cut_off_; }
   bool is_probed() const { return is_probed_; }
+  bool could_say_farewell() const { return could_say_farewell_; }
 
  private:
   io::Address address() const override { return {"far", 1}; }
@@ -39,12 +40,13 @@ class RemoteSession final : private Peer {
     return {length, length > io::Socket::silence_before_probes};
   }
   void stop_probing() override { is_probed_ = false; }
-  void stop_listening() override {}
+  void stop_listening() override { could_say_farewell_ |= !is_cut_off_; }
   void hang_up() override { is_cut_off_ = true; }
 
   io::Instant silent_since_ = io::no_deadline;
   bool is_probed_ = false;
   bool is_cut_off_ = false;
+  bool could_say_farewell_ = false;
   io::TaskGroup task_;
 };
 
@@ -64,6 +66,20 @@ TEST(ClientProber, ALineOfSilentClientsHoldsOthersUpForThreeSecondsInAll) {
                 payment("VALUES (1), (2)"));
     });
   }
+}
+
+// N11. On another thread, the session would at once send a FATAL, which a gateway that still hears passes on.
+TEST(ClientProber, ASilentSessionIsCutOffBeforeItIsWokenToEnd) {
+  with_engine([](TestEngine& engine) {
+    TestSession payment(engine);
+    payment.must(two_rows);
+    RemoteSession holder(engine, "BEGIN; DELETE FROM t WHERE id = 1");
+    ASSERT_OK(io::sleep_for(1s));
+    holder.fall_silent();
+    payment.must("DELETE FROM t");
+    EXPECT_TRUE(holder.is_cut_off());
+    EXPECT_FALSE(holder.could_say_farewell());
+  });
 }
 
 TEST(ClientProber, ASilentClientKeepsItsLocksUntilSomebodyWantsThem) {

@@ -70,6 +70,7 @@ void ActivityMonitor::look() {
   lasting.resize(std::min(lasting.size(), max_blockers));
   for (Episode* episode : lasting) findings.blockers.push_back(describe_episode(*episode));
 
+  sessions_.absent().expire();
   sessions_.slow_log().report_omissions();
   log_.report_omissions();
   const std::lock_guard held(mutex_);
@@ -92,7 +93,11 @@ WaitGraph ActivityMonitor::sweep(LockFindings& findings, std::vector<int32_t>& l
     if (session.peer() != nullptr && session.last_work(now) > last_work())
       last_work_ = session.last_work(now);
     const io::Duration active_for = session.active_for(now);
-    if (active_for >= interval || session.is_terminated()) session.end_if_abandoned();
+    if (active_for >= interval || session.is_terminated()) {
+      session.end_if_abandoned();
+    } else if (transaction_s >= io::to_seconds(interval / 2) && now - session.last_work(now) < interval) {
+      session.end_if_transaction_is_abandoned();  // Its statements are short, and may be many.
+    }
     if (active_for < shortest_wait) return;
     const LockReport locks = session.locks();
     if (!locks.awaited) return;

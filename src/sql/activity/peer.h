@@ -2,6 +2,8 @@
 // no call waits.
 #pragma once
 
+#include <optional>
+
 #include "io/network.h"
 
 namespace spillway::sql {
@@ -20,6 +22,9 @@ class Peer {
   virtual void stop_listening() = 0;
   // The same for replies too. What has been sent is still delivered.
   virtual void hang_up() = 0;
+  // For a gateway's client that is being served: the offset in its bytes from which the work under way would be
+  // done again, were the session resumed.
+  virtual std::optional<uint64_t> request_under_way() const { return std::nullopt; }
 };
 
 }  // namespace spillway::sql

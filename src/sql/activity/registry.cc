@@ -1,5 +1,6 @@
 #include "sql/activity/registry.h"
 
+#include <algorithm>
 #include <mutex>
 #include <shared_mutex>
 
@@ -38,10 +39,23 @@ Status ActivityRegistry::for_each(Visitor visitor) {
   }
 }
 
+// A session enters one list before it leaves the other, so it is found whichever way it moves meanwhile.
+Result<std::vector<int32_t>> ActivityRegistry::all_ids() {
+  std::vector<int32_t> ids = absent_.ids();
+  RETURN_IF_ERROR(for_each([&](const Activity& session) { ids.push_back(session.backend_id()); }));
+  std::ranges::copy(absent_.ids(), std::back_inserter(ids));
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
+}
+
 std::optional<ActivityReport> ActivityRegistry::report_of(int32_t backend_id) {
-  std::optional<ActivityReport> report;
-  visit(backend_id, [&](const Activity& session) { report = session.report(); });
-  return report;
+  const auto refusal = MemoryRefusal::forbidden();
+  const std::shared_lock guard(latch_);
+  if (const auto found = sessions_.find(backend_id); found != sessions_.end()) return found->second->report();
+  std::optional<AbsentSessions::Session> absent = absent_.find(backend_id);
+  if (!absent || stops_.has_ended(backend_id)) return std::nullopt;
+  return std::move(absent->report);
 }
 
 std::vector<int32_t> ActivityRegistry::blockers_of(int32_t backend_id) {
@@ -54,6 +68,7 @@ void ActivityRegistry::add(Activity& activity) {
   const std::lock_guard guard(latch_);
   const bool is_new = sessions_.emplace(activity.backend_id(), &activity).second;
   CHECK(is_new && activity.backend_id() > 0);
+  absent_.remove(activity.backend_id());
 }
 
 void ActivityRegistry::remove(const Activity& activity) {

@@ -9,9 +9,11 @@
 
 #include "base/latch.h"
 #include "base/metrics.h"
+#include "sql/activity/absent_sessions.h"
 #include "sql/activity/activity.h"
 #include "sql/activity/slow_log.h"
 #include "sql/activity/statement_statistics.h"
+#include "sql/activity/stops.h"
 
 namespace spillway::sql {
 
@@ -24,11 +26,15 @@ class ActivityRegistry {
 
   StatementStatistics& statements() { return statements_; }
   SlowLog& slow_log() { return slow_log_; }
+  Stops& stops() { return stops_; }
+  AbsentSessions& absent() { return absent_; }
 
   // False if there is no such session.
   bool visit(int32_t backend_id, Visitor visitor);
   // In the order of their ids. Sessions may come and go meanwhile. It passes preemption points.
   Status for_each(Visitor visitor);
+  // These two include the absent sessions that can still come back.
+  Result<std::vector<int32_t>> all_ids();
   std::optional<ActivityReport> report_of(int32_t backend_id);
   // Empty if it is not waiting, or there is no such session.
   std::vector<int32_t> blockers_of(int32_t backend_id);
@@ -44,6 +50,8 @@ class ActivityRegistry {
 
   StatementStatistics statements_;
   SlowLog slow_log_;
+  Stops stops_;
+  AbsentSessions absent_;
   Latch latch_;
   std::map<int32_t, Activity*> sessions_;
 };

@@ -76,7 +76,8 @@ std::shared_ptr<const Object> lock_database(SessionState& session, std::string_v
   return entry;
 }
 
-// A session that logs in after this finds its database empty, and can make nothing in it.
+// A session that logs in after this finds its database empty, and can make nothing in it. One whose gateway is cut
+// off is not waited for, and ends when it comes back (TK3 in pgwire/trunk/ticket.h).
 void await_end_of_sessions(SessionState& session, const std::set<std::string>& names, bool terminates) {
   if (names.contains(session.settings.database()))
     fail(sqlstate::object_in_use, "cannot drop or rename the currently open database");
@@ -86,7 +87,7 @@ void await_end_of_sessions(SessionState& session, const std::set<std::string>& n
     or_fail(session.activity.registry().for_each([&](Activity& other) {
       if (!names.contains(other.database())) return;
       in_use = names.find(other.database());
-      if (terminates && user.may_stop(other.user()) && !other.is_terminated()) other.terminate();
+      if (terminates && user.may_stop(other.user()) && !other.is_terminated()) other.terminate_for_good();
     }));
     if (in_use == names.end()) return;
     if (io::now() >= deadline)

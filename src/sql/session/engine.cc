@@ -129,6 +129,10 @@ bool Engine::may_begin_with_role_of(const Settings& settings) const {
   return shared->authority.may_become(*settings.role());
 }
 
+bool Engine::may_stop(std::string_view role, const User& user) const {
+  return catalog_->authorities().get(seal(), seal().version(), role, nullptr)->authority.may_stop(user);
+}
+
 void Engine::tend_change_feed() {
   ReplicationSlots& slots = workspace_->replication_slots();
   while (io::sleep_for(std::chrono::seconds(1)).ok()) {

@@ -74,6 +74,9 @@ class Engine {
   bool may_connect(const User& user, std::string_view database) const;
   // Whether its user may have the role and the session authorization that a login's settings name.
   bool may_begin_with_role_of(const Settings& settings) const;
+  // Whether the role may end that user's sessions.
+  bool may_stop(std::string_view role, const User& user) const;
+  ActivityRegistry& sessions() const { return *sessions_; }
   Seal& seal() const;
   Revocations& revocations() const;
 

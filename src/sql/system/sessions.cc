@@ -10,6 +10,7 @@
 #include "sql/expression/strict.h"
 #include "sql/system/relations.h"
 #include "sql/system/row_writer.h"
+#include "sql/system/signals.h"
 #include "sql/types/array.h"
 #include "sql/types/interrupts.h"
 
@@ -20,9 +21,7 @@ constexpr std::string_view exclusive_mode = "ExclusiveLock";
 
 // One report at a time, since ten thousand at once would take more memory than a statement may have.
 void for_each_session(ActivityRegistry& sessions, absl::FunctionRef<void(const ActivityReport&)> consume) {
-  std::vector<int32_t> ids;
-  or_fail(sessions.for_each([&](const Activity& session) { ids.push_back(session.backend_id()); }));
-  for (const int32_t id : ids) {
+  for (const int32_t id : or_fail(sessions.all_ids())) {
     check_for_interrupts();
     if (const std::optional<ActivityReport> report = sessions.report_of(id)) consume(*report);
   }
@@ -55,6 +54,8 @@ std::optional<std::pair<std::string_view, std::string_view>> wait_event_of(const
       return {{"IPC", "SyncRep"}};
     case WaitEvent::sleep:
       return {{"Timeout", "PgSleep"}};
+    case WaitEvent::gateway:
+      return {{"Client", "GatewayReconnect"}};
   }
   UNREACHABLE();
 }
@@ -190,32 +191,14 @@ std::string export_snapshot(Call call) {
       .name();
 }
 
-// False, with a warning, if there is no such session.
-bool send_signal(SessionState& caller, int64_t pid, std::string_view verb, void (Activity::*send)()) {
-  const Authority& user = caller.rights.authority_to("stop sessions");
-  bool is_allowed = false;
-  const bool exists = caller.activity.registry().visit(static_cast<int32_t>(pid), [&](Activity& target) {
-    is_allowed = user.may_stop(target.user());
-    if (is_allowed) (target.*send)();
-  });
-  if (!exists) {
-    caller.notice(NoticeLevel::warning, sqlstate::warning,
-                  fmt::format("PID {} is not a session of this server", pid));
-    return false;
-  }
-  if (!is_allowed) fail(sqlstate::insufficient_privilege, "permission denied to {} session {}", verb, pid);
-  caller.fail_if_cancelled();  // It may have named itself.
-  return true;
-}
-
 bool cancel_backend(Call call, int64_t pid) {
-  return send_signal(session_of(call), pid, "cancel the statement of", &Activity::cancel);
+  return send_signal(session_of(call), static_cast<int32_t>(pid), Signal::cancel);
 }
 
 bool terminate_and_wait(Call call, int64_t pid, int64_t timeout_ms) {
   if (timeout_ms < 0) fail(sqlstate::numeric_value_out_of_range, R"("timeout" must not be negative)");
   SessionState& caller = session_of(call);
-  if (!send_signal(caller, pid, "terminate", &Activity::terminate)) return false;
+  if (!send_signal(caller, static_cast<int32_t>(pid), Signal::terminate)) return false;
   const io::Instant start = io::now();
   while (timeout_ms > 0 && caller.activity.registry().visit(static_cast<int32_t>(pid), [](Activity&) {})) {
     if (std::chrono::floor<std::chrono::milliseconds>(io::now() - start).count() >= timeout_ms) {

@@ -132,6 +132,7 @@ Status Outcomes::open(TrunkName name, TrunkOutcomes& trunk) {
   if (tree == nullptr || record->tree == first_tree)
     return error(Code::corrupt, "the tree of a trunk's outcomes is missing");
   trunk.root_ = tree->base();
+  trunk.tree_ = record->tree;
   trunk.era_.store(record->era, std::memory_order_release);
   return {};
 }

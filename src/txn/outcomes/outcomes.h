@@ -49,6 +49,8 @@ class TrunkOutcomes {
   OutcomeEra era() const { return era_.load(std::memory_order_acquire); }
   // Whether the rows show all commits of a source that has had this era.
   bool covers(OutcomeEra earlier) const { return earlier != no_era && earlier == era(); }
+  // For a holder that writes its rows in transactions of its own. Only if there is an era.
+  TreeId tree() const { return tree_; }
   // OC2. Only if there is an era.
   Result<std::optional<std::string>> read(uint32_t stream) const;
 
@@ -58,7 +60,8 @@ class TrunkOutcomes {
 
   Engine& engine_;
   io::Mutex changing_;     // It is held while the tree is sought, made or dropped.
-  RootId root_ = no_root;  // It stands still while there is an era.
+  RootId root_ = no_root;  // These two stand still while there is an era.
+  TreeId tree_{};
   std::atomic<OutcomeEra> era_ = no_era;
 };
 

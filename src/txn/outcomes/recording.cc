@@ -14,12 +14,25 @@ void set_outcome_source(Transaction& transaction, OutcomeRow* source) {
 }
 
 void require_outcome(Transaction& transaction) {
-  Housekeeping::session_of(transaction).committer().require_outcome(true);
+  Housekeeping::session_of(transaction).committer().require_outcome();
 }
 
 Status record_outcome_now(Transaction& transaction) {
   const auto refusal = MemoryRefusal::forbidden();
-  return Housekeeping::session_of(transaction).committer().place_outcome_alone().status();
+  RETURN_IF_ERROR(Housekeeping::session_of(transaction).committer().place_outcome_alone().status());
+  require_outcome(transaction);
+  return {};
+}
+
+void try_to_record_outcome(Transaction& transaction) {
+  constexpr io::Duration patience = std::chrono::milliseconds(500);
+  const auto refusal = MemoryRefusal::forbidden();
+  Session& session = Housekeeping::session_of(transaction);
+  if (!session.committer().note_attempt_at_outcome()) return;
+  const Result<Lsn> placed = session.committer().place_outcome_alone();
+  if (!placed.ok() || *placed == no_lsn) return;
+  require_outcome(transaction);
+  session.context().engine().tail().wait_durable(*placed, io::after(patience)).ignore();
 }
 
 }  // namespace spillway::txn

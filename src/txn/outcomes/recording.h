@@ -15,7 +15,11 @@ void set_outcome_source(Transaction& transaction, OutcomeRow* source);
 void require_outcome(Transaction& transaction);
 
 // Call it before a statement does something that must not be done twice, apart from its own transaction. The row
-// takes its place in the log now, and so survives whenever a later commit does.
+// takes its place in the log now, and so survives whenever a later commit does. Its own commit writes it again.
 Status record_outcome_now(Transaction& transaction);
+
+// The same before an effect that is not in the log at all, and that must be possible while the log is full or away.
+// So it waits only a moment for the row to be durable, and does not fail. It is tried once in each transaction.
+void try_to_record_outcome(Transaction& transaction);
 
 }  // namespace spillway::txn

@@ -32,7 +32,10 @@ class Committer {
 
   void set_outcome_row(OutcomeRow* row) { outcome_row_ = row; }
   // For the open transaction, even if it writes nothing.
-  void require_outcome(bool is_required) { requires_outcome_ = is_required; }
+  void require_outcome() { requires_outcome_ = true; }
+  // True the first time in a transaction.
+  bool note_attempt_at_outcome() { return !std::exchange(has_attempted_outcome_, true); }
+  void forget_outcome() { requires_outcome_ = has_attempted_outcome_ = false; }
   bool requires_outcome() const { return requires_outcome_; }
   // In a group of its own. no_lsn if it has no such row.
   Result<Lsn> place_outcome_alone();
@@ -87,6 +90,7 @@ class Committer {
   size_t row_bytes_ = 0;  // Of the last attempt.
   bool was_staged_ = false;
   bool requires_outcome_ = false;
+  bool has_attempted_outcome_ = false;
   std::vector<TreeChange> changes_;
   BumpAllocator catalog_bytes_;
   std::vector<TreeHandle> overlaid_trees_;
