@@ -50,6 +50,7 @@ Status Cashiers::open() {
     return replies.ends_with("C(INSERT 0 1) Z(I)") ? Status() : Status(Code::unavailable, replies);
   }));
   for (size_t count = 0; count < cashier_count; ++count) machine_.start([this] { work(); });
+  machine_.start([this] { supervise(); });
   return {};
 }
 
@@ -76,6 +77,46 @@ void Cashiers::work() {
   --at_work_;
 }
 
+void Cashiers::supervise() {
+  io::Random random(machine_.random());
+  std::optional<pgwire::TestClient> client;
+  ++at_work_;
+  while (bank_.pause(random, 4 * cashier_count).ok() && !is_closed_) {
+    if (!client) {
+      if (auto opened = connect(gateways_.any(random)); opened.ok()) client.emplace(*std::move(opened));
+      continue;
+    }
+    std::erase_if(targets_, [](const auto& target) { return target.expired(); });
+    if (targets_.empty()) continue;
+    const std::shared_ptr<Target> target = targets_[random.below(targets_.size())].lock();
+    const bool terminates = random.chance(0.2);
+    (terminates ? target->may_be_terminated : target->may_be_cancelled) = true;
+    if (!terminates && random.chance(0.5)) {
+      send_cancel_request(*target, random);
+      continue;
+    }
+    client->send(pgwire::query_message(
+        fmt::format("SELECT pg_{}_backend({})", terminates ? "terminate" : "cancel", target->backend_id)));
+    const std::string replies = client->replies(for_ever);
+    spdlog::debug("signal to session {}: {}", target->backend_id, replies);
+    if (terminates && absl::StrContains(replies, "D(t)")) {
+      ++tally_["tills that were terminated"];
+      target->first_payment_after_end = std::min<uint64_t>(target->first_payment_after_end, fates_.size());
+    }
+    if (!absl::StrContains(replies, "Z(")) client.reset();
+  }
+  --at_work_;
+}
+
+void Cashiers::send_cancel_request(const Target& target, io::Random& random) {
+  const io::Address address{gateways_.any(random).name(), Cluster::client_port};
+  Result<std::unique_ptr<io::Socket>> socket = machine_.network().connect(address, io::after(300ms));
+  if (!socket.ok()) return;
+  pgwire::TestClient caller(*std::move(socket));
+  caller.send(target.cancel_packet);
+  caller.drain();
+}
+
 Result<Cashiers::Till> Cashiers::open_till(io::Random& random) {
   const NodeMachine& gateway = gateways_.any(random);
   ASSIGN_OR_RETURN(pgwire::TestClient connection, connect(gateway));
@@ -84,15 +125,24 @@ Result<Cashiers::Till> Cashiers::open_till(io::Random& random) {
       pgwire::parse_message("begin", "BEGIN") + pgwire::parse_message("commit", "COMMIT");
   for (size_t step = 0; step < statements_of_a_payment.size(); ++step)
     preparations += pgwire::parse_message(fmt::to_string(step), statements_of_a_payment[step]);
+  const std::array holdings{fmt::format("SELECT pg_advisory_lock({})", till.id),
+                            std::string("CREATE TEMP TABLE drawer ()"), std::string("LISTEN news")};
+  till.is_pinned = random.chance(0.3);
+  const std::string holding = till.is_pinned ? holdings.at(random.below(holdings.size())) : "";
+  std::string replies;
   for (const std::string& request :
        {pgwire::query_message(fmt::format("SET application_name = 'till{}'", till.id)),
-        preparations + pgwire::frame('S'),
-        pgwire::query_message(fmt::format("INSERT INTO tills VALUES ({}, 0, 0)", till.id))}) {
+        preparations + pgwire::frame('S'), pgwire::query_message(holding),
+        pgwire::query_message(
+            fmt::format("INSERT INTO tills VALUES ({}, 0, 0) RETURNING pg_backend_pid()", till.id))}) {
     till.connection.send(request);
-    ASSIGN_OR_RETURN(const std::string replies, await_replies(till));
+    ASSIGN_OR_RETURN(replies, await_replies(till));
     if (is_wrong_error(replies, "none")) bank_.model().violate("CA1: a till was opened with " + replies);
     if (absl::StrContains(replies, "E(")) return Status(Code::unavailable, replies);
   }
+  const size_t begin = replies.find("D(") + 2;
+  *till.target = {replies.substr(begin, replies.find(')', begin) - begin), till.connection.cancel_packet()};
+  targets_.push_back(till.target);
   return till;
 }
 
@@ -154,15 +204,33 @@ Status Cashiers::post_payments(Till& till, io::Random& random) {
     if (!waits) till.connection.send(fmt::to_string(fmt::join(payment.requests, "")));
   }
   const uint64_t terms = tally_["terms of a primary"];
-  for (const Payment& payment : payments) {
-    std::vector<std::string> replies;
-    for (const std::string& request : payment.requests) {
-      if (waits) till.connection.send(request);
-      ASSIGN_OR_RETURN(replies.emplace_back(), await_replies(till));
+  for (auto payment = payments.begin(); payment != payments.end(); ++payment) {
+    const Status answered = await_payment(till, *payment, /*sends=*/waits);
+    const bool spans_failover = tally_["terms of a primary"] != terms;
+    if (answered.ok()) {
+      if (spans_failover) ++tally_["payments in flight at a failover"];
+      continue;
     }
-    if (payment.form == Form::block_in_a_query || payment.form == Form::prepared_block) replies.pop_back();
-    judge(till, payment, fmt::to_string(fmt::join(replies, " ")));
-    if (tally_["terms of a primary"] != terms) ++tally_["payments in flight at a failover"];
+    if (answered.is(Code::outcome_unknown)) return answered;
+    for (; payment != payments.end(); ++payment) {
+      if (fates_[payment->number] == Fate::unknown) fates_[payment->number] = Fate::refused;
+    }
+    if (spans_failover && fates_[payments.front().number] == Fate::acknowledged)
+      ++tally_["farewells behind a payment that was answered at a failover"];
+    return answered;
+  }
+  return {};
+}
+
+Status Cashiers::await_payment(Till& till, const Payment& payment, bool sends) {
+  const bool ends_with_rollback =
+      payment.form == Form::block_in_a_query || payment.form == Form::prepared_block;
+  std::vector<std::string> replies;
+  for (const std::string& request : payment.requests) {
+    if (sends) till.connection.send(request);
+    ASSIGN_OR_RETURN(replies.emplace_back(), await_replies(till));
+    if (replies.size() == payment.requests.size() - (ends_with_rollback ? 1 : 0))
+      judge(till, payment, fmt::to_string(fmt::join(replies, " ")));
   }
   return {};
 }
@@ -171,12 +239,17 @@ Result<std::string> Cashiers::await_replies(Till& till) {
   std::string replies = without_bookkeeping(till.connection.replies(for_ever));
   spdlog::debug("till {}: {}", till.id, replies);
   if (absl::StrContains(replies, "Z(")) return replies;
+  const auto has_farewell = [&](std::string_view state) {
+    return absl::StrContains(replies, fmt::format("E(FATAL {}", state));
+  };
   // As directly, a client that keeps others waiting for too long is thrown out. It may be cut off.
-  const bool was_in_the_way = absl::StrContains(replies, "E(FATAL 25P03)");
-  if (!till.may_be_closed && !was_in_the_way && !io::is_cancelled())
+  const bool is_fair = till.may_be_closed || till.target->may_be_terminated || has_farewell("25P03") ||
+                       (till.is_pinned && has_farewell("57P01"));
+  if (!is_fair && !io::is_cancelled())
     bank_.model().violate(fmt::format("CA4: till {} has lost its connection: {}", till.id, replies));
   ++tally_["connections lost through a gateway"];
-  return Status(Code::outcome_unknown, replies);
+  return Status(has_farewell("") && !has_farewell("08007") ? Code::unavailable : Code::outcome_unknown,
+                replies);
 }
 
 void Cashiers::judge(Till& till, const Payment& payment, const std::string& replies) {
@@ -185,6 +258,10 @@ void Cashiers::judge(Till& till, const Payment& payment, const std::string& repl
         "{}: payment {} of {} in form {}, to till {} with {} after {} payments, got {}", rule, payment.number,
         payment.amount, raw(payment.form), till.id, till.balance, till.payments, replies));
   };
+  if (absl::StrContains(replies, "E(ERROR 57014)")) {
+    ++tally_["payments that were cancelled"];
+    if (!till.target->may_be_cancelled) violate("CA1");
+  }
   const bool overdraws = till.balance + payment.amount < 0;
   if (absl::StrContains(replies, "E(")) {
     fates_[payment.number] = Fate::refused;
@@ -209,6 +286,7 @@ void Cashiers::judge(Till& till, const Payment& payment, const std::string& repl
       {Form::block_in_steps, "C(BEGIN) Z(T) " + simple + " Z(T) C(COMMIT)"},
       {Form::look_up, fmt::format("T D({},{}) C(SELECT 1)", till.balance, till.payments)}};
   if (replies != expected.at(payment.form) + " Z(I)") violate("CA1");
+  if (payment.number >= till.target->first_payment_after_end) violate("CA5");
   if (payment.form == Form::look_up) return;
   ++tally_["payments through a gateway"];
   fates_[payment.number] = Fate::acknowledged;

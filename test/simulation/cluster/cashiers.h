@@ -2,13 +2,16 @@
 // is unique, and no cashier ever sends a payment again. Each connection has a till that nobody else touches, so
 // its cashier knows every reply beforehand (N11):
 //   CA1. A payment gets exactly the replies that it would get if all ran once and in order, or an error.
-//   CA2. In the end each that was acknowledged has left one slip, each that got an error none, and each whose
-//        connection ended one at most.
+//   CA2. In the end each that was acknowledged has left one slip, and each that got an error none. A farewell is
+//        the error of all that are unanswered. Only 08007, or an end without a word, leaves one slip possible (D3).
 //   CA3. One that was sent whole never gets 40001.
-//   CA4. A connection keeps its settings and statements, and ends only with its gateway.
+//   CA4. A connection keeps its settings and statements, and ends only with its gateway or when it is terminated.
+//        One that holds a session lock, a temporary table or a channel may also get 57P01.
+//   CA5. No payment succeeds that is sent after pg_terminate_backend has answered true for its session (X2).
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -47,20 +50,35 @@ class Cashiers {
     std::vector<std::string> requests;
   };
 
+  // What the supervisor, who cancels and terminates at random, knows of a till.
+  struct Target {
+    std::string backend_id;
+    std::string cancel_packet;
+    bool may_be_cancelled = false;
+    bool may_be_terminated = false;
+    uint64_t first_payment_after_end = UINT64_MAX;
+  };
+
   struct Till {
     pgwire::TestClient connection;
     uint64_t id = 0;
     bool may_be_closed = false;
+    bool is_pinned = false;
+    std::shared_ptr<Target> target = std::make_shared<Target>();
     int64_t balance = 0;
     int64_t payments = 0;
   };
 
   void work();
+  void supervise();
+  void send_cancel_request(const Target& target, io::Random& random);
   Result<pgwire::TestClient> connect(const NodeMachine& gateway);
   Result<Till> open_till(io::Random& random);
   Payment make_payment(const Till& till, io::Random& random);
   Status post_payments(Till& till, io::Random& random);
+  // It fails with outcome_unknown unless a farewell has said that nothing more was committed.
   Result<std::string> await_replies(Till& till);
+  Status await_payment(Till& till, const Payment& payment, bool sends);
   void judge(Till& till, const Payment& payment, const std::string& replies);
   Status audit();
 
@@ -71,6 +89,7 @@ class Cashiers {
   bool is_closed_ = false;
   size_t at_work_ = 0;
   uint64_t tills_ = 0;
+  std::vector<std::weak_ptr<Target>> targets_;
   std::vector<Fate> fates_;  // By the payments' numbers.
 };
 
