@@ -19,7 +19,7 @@ def test_a_transaction_of_short_statements_ends_with_its_client(cluster, form):
     cluster.sql("DROP TABLE IF EXISTS wallet; CREATE TABLE wallet (balance int); INSERT INTO wallet VALUES (100)")
     with Raw(cluster.dsn) as client:
         client.send(REQUESTS_OF_SHORT_STATEMENTS[form])
-        eventually(lambda: cluster.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND backend_xid IS NOT NULL"))
+        eventually(lambda: cluster.sql("SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND backend_xid IS NOT NULL"))
     assert cluster.sql("SELECT balance FROM wallet FOR UPDATE") == [(100,)]
 
 
