@@ -171,6 +171,7 @@ void TestGateway::take(const trunk::PrimaryFrame& frame) {
       stream.answered = content.answered;
       stream.marked = stream.replies.size();
       stream.note = content.note;
+      stream.last_changes = content.changes;
       stream.has_committed = content.has_committed;
     } else if constexpr (std::is_same_v<Frame, trunk::Closed>) {
       content.may_resume ? resume(stream) : void(stream.is_closed = true);

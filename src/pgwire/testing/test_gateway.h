@@ -29,6 +29,7 @@ class TestGateway {
     uint64_t marked = 0;
     std::string note;
     trunk::SavedSession saved;
+    std::string last_changes;
     CancelKey key;
     uint64_t kept_from = 0;
     uint64_t cancelled = 0;

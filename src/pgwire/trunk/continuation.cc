@@ -60,7 +60,7 @@ Result<std::optional<sql::Role>> account_of(const sql::User& user, const Term& t
 sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation& continuation) {
   if (stream.is_detached()) return not_now({Code::unavailable, "the trunk is closed"});
   const Resume& frame = request.frame;
-  const Term& term = stream.trunk().term();
+  Term& term = stream.trunk().term();
   const txn::Outcomes::Hold outcomes = stream.trunk().outcomes();
 
   const bool has_rows = outcomes->era() != txn::no_era;
@@ -84,7 +84,7 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   if (!(has_rows && outcomes->covers(era)) && (!frame.is_idle || era != txn::no_era))
     return give_up(frame, "what became of it is no longer kept");
 
-  std::optional<SessionValues> values = values_in(saved, ticket->session, term.signer);
+  std::optional<SessionValues> values = values_in(saved, ticket->session, term.signer, term.definitions);
   if (!values) return give_up(frame, "its saved state is not valid");
   continuation = {*ticket, /*is_resumed=*/true, *values, *values, Standing::from_byte(note->standing)};
   continuation.standing.owes_ready &= frame.received == frame.marked;
@@ -96,7 +96,8 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   if (outcome && outcome->session == ticket->session && outcome->answered > answered) {
     continuation.standing = {};
     const std::optional<std::string> replies = missed_replies(*outcome, frame.received);
-    values = saved.apply(outcome->changes) ? values_in(saved, ticket->session, term.signer) : std::nullopt;
+    values = saved.apply(outcome->changes) ? values_in(saved, ticket->session, term.signer, term.definitions)
+                                           : std::nullopt;
     if (!replies || !values)
       return in_doubt(
           "its last request has taken effect, wholly or in part, but the replies to that are gone");

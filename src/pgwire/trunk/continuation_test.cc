@@ -407,7 +407,7 @@ TEST(Continuation, AGatewayCanNeitherAlterWhatItKeepsNorGiveItToAnotherStream) {
   };
   const Forgery be_another = [](TestGateway& gateway) { gateway.id = trunk::GatewayId{8}; };
   for (const Forgery& forge :
-       {copy_entry("t"), copy_entry("s"), copy_entry("qp"), alter_ticket, be_another}) {
+       {copy_entry("t"), copy_entry("slock_timeout"), copy_entry("qp"), alter_ticket, be_another}) {
     with_gateway([&](Scene& scene, TestClient& client) {
       TestClient other = scene.gateway.log_in();
       ask(other, "SET lock_timeout = 3; PREPARE p AS SELECT 1");

@@ -40,7 +40,8 @@ void Outbox::run(io::Channel& channel, absl::FunctionRef<void()> on_room) {
     seal();
     while (!sealed_.empty()) {
       // Unbounded: the trunk closes the channel of a gateway that has long been silent.
-      if (!channel.send({.type = batch_message, .payload = sealed_.front()}, io::no_deadline).ok()) return;
+      if (!channel.send({.type = batch_message, .payload = sealed_.front()}, io::no_deadline).ok())
+        return channel.close();
       const bool had_room = has_room();
       sealed_bytes_ -= sealed_.front().size();
       if (sealed_.front().capacity() <= 2 * batch_bytes) spare_ = std::move(sealed_.front());

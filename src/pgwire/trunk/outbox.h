@@ -25,7 +25,7 @@ class Outbox {
   // It rises whenever a batch is complete.
   uint64_t batch_number() const { return batch_number_; }
 
-  bool has_room() const { return sealed_bytes_ < most_bytes; }
+  bool has_room() const { return sealed_bytes_ + open_.size() < most_bytes; }
   bool is_empty() const { return open_.empty() && sealed_bytes_ == 0; }
 
   // A task runs this until it is cancelled or the channel fails. It also sends the heartbeats.

@@ -44,7 +44,8 @@ Recorder::Recorder(Stream& stream, Transport& transport, Connection& connection,
   put_ticket(next_changes_, ticket, term_.signer);
   put_timeline(next_changes_, term_.lineage);
   std::string all;
-  state_bytes_ = put_profile(all, {}, *gathered_.profile, id_, term_.signer);
+  state_bytes_ = put_profile(all, {}, *gathered_.profile, id_, term_.signer) +
+                 put_traces(all, {}, gathered_.traces, id_, term_.signer);
   stream.set_owner(this);
   if (!continuation.is_resumed)
     stream.note_login(static_cast<uint32_t>(ticket.key.backend_id), static_cast<uint32_t>(ticket.key.secret));
@@ -105,6 +106,7 @@ void Recorder::note_arrival() {
 sql::Failure Recorder::restore(const Continuation& continuation) {
   using enum Standing::Transaction;
   const Standing& standing = continuation.standing;
+  if (sql::Failure failed = session_.restore(continuation.values.traces)) return failed;
   if (sql::Failure failed = session_.restore(*continuation.values.profile, continuation.values.sequences))
     return failed;
   if (!term_.engine.may_begin_with_role_of(connection_.settings()))
@@ -143,9 +145,13 @@ void Recorder::gather_changes() {
   const auto refusal = MemoryRefusal::forbidden();
   const size_t bytes_before = next_changes_.size();
   const sql::ProfileHistory::Pointer& profile = connection_.session().profiles().shared();
-  if (profile != gathered_.profile) [[unlikely]] {
+  if (profile != gathered_.profile || session_.is_outdated(gathered_.traces)) [[unlikely]] {
     state_bytes_ += put_profile(next_changes_, *gathered_.profile, *profile, id_, term_.signer);
     gathered_.profile = profile;
+    if (session_.is_outdated(gathered_.traces)) {
+      const sql::SessionTraces earlier = std::exchange(gathered_.traces, session_.traces());
+      state_bytes_ += put_traces(next_changes_, earlier, gathered_.traces, id_, term_.signer);
+    }
     if (next_changes_.size() > bytes_before) {
       if (!gateway_may_lack(of_profile_)) profile_changes_.clear();
       if (profile_changes_.size() <= Outcome::max_bytes)

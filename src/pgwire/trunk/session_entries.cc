@@ -1,7 +1,9 @@
-// An entry's name is a letter, and for a named statement that name.
+// An entry's name is a letter, and for a setting or a named statement that name.
 #include "pgwire/trunk/session_entries.h"
 
 #include <algorithm>
+#include <array>
+#include <map>
 
 #include "pgwire/trunk/fields.h"
 
@@ -10,9 +12,10 @@ namespace {
 
 constexpr Bytes ticket_entry = "t";
 constexpr Bytes timeline_entry = "l";
-constexpr Bytes settings_entry = "s";
+constexpr Bytes traces_entry = "r";
 constexpr Bytes unnamed_entry = "u";
 constexpr Bytes sequences_entry = "c";
+constexpr Bytes setting_prefix = "s";
 constexpr Bytes parsed_prefix = "p";
 constexpr Bytes prepared_prefix = "q";
 
@@ -40,13 +43,21 @@ struct SavedTime {
   }
 };
 
+struct SavedLabel {
+  SavedType type;
+  sql::EnumLabel label;
+
+  static auto fields(auto& l) { return std::tie(l.type, l.label.rank, l.label.text); }
+};
+
 struct SavedStatement {
   Bytes text;
   std::vector<SavedType> parameters;
   std::optional<std::vector<SavedColumn>> columns;
   std::optional<SavedTime> time;
+  std::vector<SavedLabel> labels;
 
-  static auto fields(auto& s) { return std::tie(s.text, s.parameters, s.columns, s.time); }
+  static auto fields(auto& s) { return std::tie(s.text, s.parameters, s.columns, s.time, s.labels); }
 };
 
 struct SavedSequence {
@@ -73,6 +84,7 @@ std::string encode_statement(const sql::StatementDefinition& definition) {
   }
   if (const auto& time = definition.literal_time)
     saved.time = {time->zone.spelling(), time->zone.style, time->transaction_start};
+  for (const auto& [type, label] : definition.enum_literals) saved.labels.push_back({{type}, label});
   return encode_fields(saved);
 }
 
@@ -92,6 +104,7 @@ Definition decode_statement(Bytes value) {
     zone->style = saved->time->style;
     definition.literal_time = {*zone, saved->time->transaction_start};
   }
+  for (const auto& [type, label] : saved->labels) definition.enum_literals.push_back({type.type, label});
   return std::make_shared<const sql::StatementDefinition>(std::move(definition));
 }
 
@@ -103,8 +116,8 @@ bool needs_no_signature(const sql::StatementDefinition& definition) {
            type.id != sql::TypeId::void_type && !type.is_array &&
            std::ranges::count(sql::all_type_ids(), type.id) > 0;
   };
-  return !definition.literal_time && definition.parameter_types.size() <= UINT16_MAX &&
-         definition.text.find('\0') == std::string::npos &&
+  return !definition.literal_time && definition.enum_literals.empty() &&
+         definition.parameter_types.size() <= UINT16_MAX && definition.text.find('\0') == std::string::npos &&
          std::ranges::all_of(definition.parameter_types, is_plain);
 }
 
@@ -121,6 +134,28 @@ int64_t put_signed(std::string& changes, Bytes name, const std::string& before, 
   if (after != before) {
     SavedSession::put_change(changes, name,
                              after.empty() ? "" : signer.sign(context_of(session, name), std::move(after)));
+  }
+  return growth;
+}
+
+// Each has its own entry, so that a change of one is small however many there are.
+int64_t put_settings(std::string& changes, const sql::SettingDefaults* before,
+                     const sql::SettingDefaults* after, SessionId session, const Signer& signer) {
+  std::map<Bytes, std::array<std::optional<Bytes>, 2>> values;
+  for (size_t side = 0; const sql::SettingDefaults* settings : {before, after}) {
+    if (settings != nullptr) {
+      for (const auto& [name, value] : *settings) values[name].at(side) = value;
+    }
+    ++side;
+  }
+  const auto encode = [](std::optional<Bytes> value) {
+    return value ? encode_fields(*value) : std::string();
+  };
+  int64_t growth = 0;
+  for (const auto& [name, sides] : values) {
+    if (sides[0] == sides[1]) continue;
+    growth += put_signed(changes, std::string(setting_prefix).append(name), encode(sides[0]),
+                         encode(sides[1]), session, signer);
   }
   return growth;
 }
@@ -162,16 +197,19 @@ void put_sequences(std::string& changes, const sql::SequenceValues& sequences) {
   SavedSession::put_change(changes, sequences_entry, encode_fields(saved));
 }
 
+int64_t put_traces(std::string& changes, const sql::SessionTraces& before, const sql::SessionTraces& after,
+                   SessionId session, const Signer& signer) {
+  const auto encode = [](const sql::SessionTraces& traces) {
+    return traces.custom_settings.empty() && traces.own_passwords.empty() ? "" : encode_fields(traces);
+  };
+  return put_signed(changes, traces_entry, encode(before), encode(after), session, signer);
+}
+
 int64_t put_profile(std::string& changes, const sql::SessionProfile& before, const sql::SessionProfile& after,
                     SessionId session, const Signer& signer) {
   int64_t growth = 0;
-  if (before.settings != after.settings) {
-    const auto encode = [](const auto& settings) {
-      return settings ? encode_fields(to_named_values(*settings)) : std::string();
-    };
-    growth +=
-        put_signed(changes, settings_entry, encode(before.settings), encode(after.settings), session, signer);
-  }
+  if (before.settings != after.settings)
+    growth += put_settings(changes, before.settings.get(), after.settings.get(), session, signer);
   const auto put_statements = [&](Bytes prefix, const auto& earlier, const auto& later) {
     const auto encode = [](const Definition* one) { return one ? encode_statement(**one) : std::string(); };
     later.for_each_difference(earlier,
@@ -197,8 +235,10 @@ std::optional<log::TimelinePoint> timeline_in(const SavedSession& saved) {
   return found == saved.entries().end() ? std::nullopt : decode_fields<log::TimelinePoint>(found->second);
 }
 
-std::optional<SessionValues> values_in(const SavedSession& saved, SessionId session, const Signer& signer) {
+std::optional<SessionValues> values_in(const SavedSession& saved, SessionId session, const Signer& signer,
+                                       DefinitionPool& pool) {
   SessionValues values;
+  sql::SettingDefaults settings;
   sql::SessionProfile profile;
   const auto take = [&](const std::string& name, const std::string& stored) {
     if (name == ticket_entry || name == timeline_entry) return true;
@@ -215,12 +255,17 @@ std::optional<SessionValues> values_in(const SavedSession& saved, SessionId sess
       return values.unnamed && (value || needs_no_signature(*values.unnamed));
     }
     if (!value) return false;
-    if (name == settings_entry) {
-      const auto settings = decode_fields<std::vector<NamedValue>>(*value);
-      if (settings) profile.settings = std::make_shared<const sql::SettingDefaults>(to_settings(*settings));
-      return settings.has_value();
+    if (name == traces_entry) {
+      const std::optional<sql::SessionTraces> traces = decode_fields<sql::SessionTraces>(*value);
+      if (traces) values.traces = *traces;
+      return traces.has_value();
     }
-    const Definition definition = decode_statement(*value);
+    if (name.starts_with(setting_prefix)) {
+      const std::optional<std::string> setting = decode_fields<std::string>(*value);
+      if (setting) settings.push_back({name.substr(1), *setting});
+      return setting.has_value();
+    }
+    const Definition definition = pool.find_or_add(*value, decode_statement);
     (name.starts_with(parsed_prefix) ? profile.parsed : profile.prepared)
         .set(sql::SharedName(Bytes(name).substr(1)), definition);
     return definition != nullptr;
@@ -228,6 +273,7 @@ std::optional<SessionValues> values_in(const SavedSession& saved, SessionId sess
   for (const auto& [name, stored] : saved.entries()) {
     if (!take(name, stored)) return std::nullopt;
   }
+  if (!settings.empty()) profile.settings = std::make_shared<const sql::SettingDefaults>(std::move(settings));
   values.profile = std::make_shared<const sql::SessionProfile>(std::move(profile));
   return values;
 }

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "log/protocol/lineage.h"
+#include "pgwire/trunk/definition_pool.h"
 #include "pgwire/trunk/saved_session.h"
 #include "pgwire/trunk/ticket.h"
 #include "spillway/transaction.h"
@@ -15,8 +16,6 @@
 #include "sql/state/session_profile.h"
 
 namespace spillway::pgwire::trunk {
-
-using Definition = std::shared_ptr<const sql::StatementDefinition>;
 
 // How a session stands between two messages.
 struct Standing {
@@ -45,6 +44,7 @@ struct SessionValues {
   sql::ProfileHistory::Pointer profile = std::make_shared<const sql::SessionProfile>();
   Definition unnamed;
   sql::SequenceValues sequences;
+  sql::SessionTraces traces;
 };
 
 // These append to a list of changes.
@@ -53,13 +53,16 @@ void put_timeline(std::string& changes, const log::Lineage& lineage);
 void put_unnamed(std::string& changes, const sql::StatementDefinition* unnamed, SessionId session,
                  const Signer& signer);
 void put_sequences(std::string& changes, const sql::SequenceValues& sequences);
-// Gives by how many bytes the entries grow.
+// These two give by how many bytes the entries grow.
+int64_t put_traces(std::string& changes, const sql::SessionTraces& before, const sql::SessionTraces& after,
+                   SessionId session, const Signer& signer);
 int64_t put_profile(std::string& changes, const sql::SessionProfile& before, const sql::SessionProfile& after,
                     SessionId session, const Signer& signer);
 
 // These give nothing for what is absent, malformed or forged. The point's position is left at zero.
 std::optional<Ticket> ticket_in(const SavedSession& saved, const Signer& signer);
 std::optional<log::TimelinePoint> timeline_in(const SavedSession& saved);
-std::optional<SessionValues> values_in(const SavedSession& saved, SessionId session, const Signer& signer);
+std::optional<SessionValues> values_in(const SavedSession& saved, SessionId session, const Signer& signer,
+                                       DefinitionPool& pool);
 
 }  // namespace spillway::pgwire::trunk

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <ranges>
 
 #include "base/memory_account.h"
 #include "pgwire/trunk/trunk.h"
@@ -15,6 +14,7 @@ namespace {
 constexpr size_t idle_buffer_bytes = 2 * KiB;
 // So that a session which sends much cannot hold up the short answers of others.
 constexpr size_t bytes_that_need_no_room = 1 * KiB;
+constexpr size_t most_bytes_beyond_room = 8 * KiB;
 constexpr io::Duration usual_time_of_a_login = std::chrono::milliseconds(200);
 constexpr io::Duration life_of_a_report = std::chrono::milliseconds(500);
 
@@ -110,15 +110,12 @@ Status Stream::write(Bytes bytes, io::Deadline deadline) {
 bool Stream::try_write(Bytes& bytes) {
   while (may_write()) {
     if (bytes.empty()) return true;
+    if (outbox_.has_room()) bytes_beyond_room_ = 0;
     const bool is_short =
-        bytes.size() <= bytes_that_need_no_room && recent_.size() + bytes.size() <= most_recent_bytes;
+        bytes.size() <= bytes_that_need_no_room && bytes_beyond_room_ < most_bytes_beyond_room;
     if (replied_ >= reply_limit_ || !(is_short || outbox_.has_room())) return false;
     uint64_t count = std::min({bytes.size(), max_data_bytes, reply_limit_ - replied_});
-    for (const Checkpoint& checkpoint : checkpoints_ | std::views::reverse) {
-      if (checkpoint.replied > replied_ + count) continue;
-      count = checkpoint.replied - replied_;
-      break;
-    }
+    if (!checkpoints_.empty()) count = bytes_up_to_next_mark(count);
     send(bytes.substr(0, count));
     bytes.remove_prefix(count);
     if (!checkpoints_.empty()) send_due_checkpoints();
@@ -126,7 +123,20 @@ bool Stream::try_write(Bytes& bytes) {
   return false;
 }
 
+// The last checkpoint within so many bytes becomes a Mark, or an earlier one if their changes are large (ST4).
+uint64_t Stream::bytes_up_to_next_mark(uint64_t most_bytes) const {
+  uint64_t count = most_bytes;
+  size_t change_bytes = 0;
+  for (const Checkpoint& checkpoint : checkpoints_) {
+    if (checkpoint.replied > replied_ + most_bytes || change_bytes >= max_data_bytes) break;
+    count = checkpoint.replied - replied_;
+    change_bytes += checkpoint.changes.size();
+  }
+  return count;
+}
+
 void Stream::send(Bytes bytes) {
+  bytes_beyond_room_ += bytes.size();
   outbox_.put(Reply{.stream = id_, .bytes = bytes});
   batch_of_last_reply_ = outbox_.batch_number();
   replied_ += bytes.size();
@@ -158,6 +168,7 @@ void Stream::send_due_checkpoints() {
                    .note = note,
                    .changes = changes,
                    .has_committed = last_commit.replied == replied_});
+  bytes_beyond_room_ += changes.size();
   if (!changes.empty()) owner_->on_changes_sent(is_with_reply ? replied_ : replied_ + 1);
   checkpoints_.erase(checkpoints_.begin(), end);
 }

@@ -4,6 +4,7 @@
 //   ST2. A checkpoint leaves as a Mark directly behind the reply that ends at its offset, or not at all.
 //   ST3. Once it is detached, nothing more reaches the client and no more is read, so that whoever resumes the
 //        session finds it as the last Mark and the outcome of its last commit say.
+//   ST4. While the outbox is full, it adds a few short replies and one Mark with large changes at most.
 #pragma once
 
 #include <atomic>
@@ -122,6 +123,7 @@ class Stream final : public GatewaySocket {
   static constexpr size_t most_recent_bytes = 8 * KiB;
 
   bool may_write() const { return !is_shut_down_ && !has_client_stopped_reading_; }
+  uint64_t bytes_up_to_next_mark(uint64_t most_bytes) const;
   void send(Bytes bytes);
   void send_due_checkpoints();
   void give_credit();
@@ -150,6 +152,7 @@ class Stream final : public GatewaySocket {
   uint64_t reply_limit_;
   uint64_t acknowledged_;
   uint64_t batch_of_last_reply_ = UINT64_MAX;
+  size_t bytes_beyond_room_ = 0;  // Put into the outbox since that was last seen to have room.
   std::string recent_;
   std::vector<Checkpoint> checkpoints_;
   bool is_writing_ = false;

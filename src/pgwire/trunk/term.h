@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "log/protocol/lineage.h"
+#include "pgwire/trunk/definition_pool.h"
 #include "pgwire/trunk/stop_store.h"
 #include "pgwire/trunk/ticket.h"
 #include "pgwire/wire/replies.h"
@@ -41,6 +42,7 @@ struct Term {
   const Handlers handlers;
   const log::Lineage lineage;
   sql::ActivityRegistry& sessions;
+  DefinitionPool definitions;
   txn::Outcomes outcomes;
   StopStore stop_store;
 };

@@ -55,7 +55,9 @@ struct Plan : std::enable_shared_from_this<Plan> {
 
   // As a client would declare them, so with type_to_look_up() for a domain.
   std::vector<Type> declared_parameter_types() const;
-  StatementDefinition define() const { return {text, declared_parameter_types(), command->columns()}; }
+  StatementDefinition define() const {
+    return {text, declared_parameter_types(), command->columns(), std::nullopt, enum_literals};
+  }
   std::vector<ObjectId> relations() const;  // Its tables and views.
   // Whether PostgreSQL would keep what the statement's literals were read as: the search path is the same,
   // and no table or view of the plan has been altered, unless by the renaming of an enum's values.

@@ -33,6 +33,18 @@ void require_columns(const Statement& fresh, const ResultColumns& promised) {
   throw error;
 }
 
+bool is_same_statement(const StatementDefinition& one, const StatementDefinition& other) {
+  const auto time_of = [](const StatementDefinition& definition) {
+    const std::optional<LiteralTime>& time = definition.literal_time;
+    return time ? std::pair(time->transaction_start, time->zone.spelling())
+                : std::pair<int64_t, std::string>();
+  };
+  const auto rank_of = [](const EnumLiteral& literal) { return std::pair(literal.type, literal.label.rank); };
+  return one.text == other.text && one.parameter_types == other.parameter_types &&
+         time_of(one) == time_of(other) &&
+         std::ranges::equal(one.enum_literals, other.enum_literals, {}, rank_of, rank_of);
+}
+
 }  // namespace
 
 void RecentStatements::make_key(std::string_view text, std::span<const Type> parameter_types) {
@@ -65,7 +77,8 @@ std::shared_ptr<Statement> RecentStatements::prepare(std::string_view text,
 }
 
 std::shared_ptr<Statement> RecentStatements::prepare(const StatementDefinition& definition) {
-  std::shared_ptr<Statement> statement = prepare(definition.text, definition.parameter_types);
+  std::shared_ptr<Statement> statement =
+      prepare_with_labels(definition.text, definition.parameter_types, definition.enum_literals);
   require_columns(*statement, definition.columns);
   if (statement->literal_time_ && definition.literal_time) statement->literal_time_ = definition.literal_time;
   return statement;
@@ -98,11 +111,17 @@ const Plan& RecentStatements::plan(std::string_view text) {
 
 std::shared_ptr<Statement> RecentStatements::prepare_again(const Statement& statement) {
   const Plan& old = statement.plan();
-  const Schema& schema = *session_.catalog.schema();
-  if (!is_any_renamed(old.enum_literals, schema) || !old.keeps_literals(schema, session_.search_path()))
+  if (old.enum_literals.empty() || !old.keeps_literals(*session_.catalog.schema(), session_.search_path()))
     return prepare(statement.text(), old.declared_parameter_types());
-  const auto own = plan_text(statement.text(), {.types = old.declared_parameter_types(),
-                                                .enum_literals = old.enum_literals});  // N6.
+  return prepare_with_labels(statement.text(), old.declared_parameter_types(), old.enum_literals);
+}
+
+// N6.
+std::shared_ptr<Statement> RecentStatements::prepare_with_labels(std::string_view text,
+                                                                 const std::vector<Type>& parameter_types,
+                                                                 const std::vector<EnumLiteral>& labels) {
+  if (!is_any_renamed(labels, *session_.catalog.schema())) return prepare(text, parameter_types);
+  const auto own = plan_text(text, {.types = parameter_types, .enum_literals = labels});
   auto fresh = std::make_shared<Statement>(own, session_.catalog.position(), session_.activity);
   if (fresh->plan().has_time_literals) fresh->literal_time_ = session_.time().for_literals();
   return fresh;
@@ -115,6 +134,9 @@ const Plan& RecentStatements::current_plan(Statement& statement) {
   session_.transaction.depend_on(statement.schema_position());
   const std::shared_ptr<const Statement> fresh = prepare_again(statement);
   require_columns(*fresh, statement.columns());
+  const bool has_literals = statement.literal_time_ || fresh->literal_time_ ||
+                            !statement.plan().enum_literals.empty() || !fresh->plan().enum_literals.empty();
+  const auto definition = has_literals ? statement.definition() : nullptr;
   if (!statement.literal_time_ ||
       !statement.plan().keeps_literals(*fresh->plan().schema, fresh->plan().search_path)) {  // N4.
     statement.literal_time_ = fresh->literal_time_;
@@ -122,7 +144,19 @@ const Plan& RecentStatements::current_plan(Statement& statement) {
   absl::erase_if(recent_, [&](const auto& entry) { return entry.second.get() == &statement; });  // N5.
   session_.activity.take_back_query(statement.text());
   statement.plan_ = fresh->plan_;
+  if (definition) redefine(*definition, statement);
   return statement.plan();
+}
+
+// A statement does not know its names. Another that is defined alike would be read anew in the same way.
+void RecentStatements::redefine(const StatementDefinition& old, const Statement& statement) {
+  const std::shared_ptr<const StatementDefinition> definition = statement.definition();
+  if (is_same_statement(old, *definition)) return;
+  const SessionProfile::Statements parsed = session_.profiles.present().parsed;
+  parsed.for_each_difference({}, [&](const SharedName& name, const auto* /*absent*/, const auto* present) {
+    if (present != nullptr && is_same_statement(old, **present))
+      session_.profiles.change([&](SessionProfile& next) { next.parsed.set(name, definition); });
+  });
 }
 
 const std::shared_ptr<Statement>* RecentStatements::find_own(std::string_view key) const {

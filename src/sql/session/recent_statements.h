@@ -55,6 +55,10 @@ class RecentStatements {
   void make_key(std::string_view text, std::span<const Type> parameter_types);
   const std::shared_ptr<Statement>* find(std::string_view key);
   const std::shared_ptr<Statement>* find_own(std::string_view key) const;
+  std::shared_ptr<Statement> prepare_with_labels(std::string_view text,
+                                                 const std::vector<Type>& parameter_types,
+                                                 const std::vector<EnumLiteral>& labels);
+  void redefine(const StatementDefinition& old, const Statement& statement);
   std::shared_ptr<Plan> plan_text(std::string_view text, ParameterTypes parameters);
   const std::shared_ptr<Statement>& add(std::string_view key, std::string_view text,
                                         ParameterTypes parameters);

@@ -1,15 +1,37 @@
 #include "sql/session/resumption.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "sql/executor/session_state.h"
 
 namespace spillway::sql {
+namespace {
+
+bool changes_temporaries(const CatalogView& catalog) {
+  return catalog.changes().lower_bound(temporary_namespace_id) != catalog.changes().end();
+}
+
+// Their namespace stays when the last of them is dropped, and is made again when it is needed.
+bool shows_temporaries(const CatalogView& catalog) {
+  return !catalog.schema()->members_of(temporary_namespace_id).empty();
+}
+
+}  // namespace
 
 Transaction& Resumption::transaction() const { return session_.state_->transaction; }
 
+// A transaction that drops the last temporary table may yet be lost.
 bool Resumption::is_pinned() const {
+  const CatalogView& catalog = session_.state_->catalog;
+  return is_pinned_otherwise() ||
+         (catalog.has_temporaries() && (changes_temporaries(catalog) || shows_temporaries(catalog)));
+}
+
+bool Resumption::is_pinned_otherwise() const {
   const SessionState& state = *session_.state_;
-  return !state.profiles.present().advisory_locks.empty() || session_.has_temporary_tables() ||
-         state.cursors.has_held() || session_.is_listening() || state.settings.takes_replication_commands();
+  return !state.profiles.present().advisory_locks.empty() || state.cursors.has_held() ||
+         session_.is_listening() || state.settings.takes_replication_commands();
 }
 
 bool Resumption::has_told_of_failure() const {
@@ -21,12 +43,36 @@ TransactionOptions Resumption::modes_to_chain(bool commits) const {
   return session_.state_->block.options_to_chain(commits);
 }
 
+// Temporary sequences are left out. The session that goes on has none, and will use their ids again.
 bool Resumption::update(SequenceValues& values) const {
   const SessionState& state = *session_.state_;
-  if (values.current == state.sequence_values && values.last == state.last_sequence) return false;
-  values.current = state.sequence_values;
-  values.last = state.last_sequence;
+  const std::ranges::subrange current(state.sequence_values.begin(),
+                                      state.sequence_values.lower_bound(temporary_namespace_id));
+  const std::optional<ObjectId> last =
+      state.last_sequence && is_temporary(*state.last_sequence) ? std::nullopt : state.last_sequence;
+  if (std::ranges::equal(values.current, current) && values.last == last) return false;
+  values.current = {current.begin(), current.end()};
+  values.last = last;
   return true;
+}
+
+bool Resumption::is_outdated(const SessionTraces& traces) const {
+  SessionState& state = *session_.state_;
+  return traces.custom_settings.size() != state.settings.custom_count() ||
+         traces.own_passwords.size() != state.rights.own_passwords().size();
+}
+
+SessionTraces Resumption::traces() const {
+  return {session_.state_->settings.custom_names(), session_.state_->rights.own_passwords()};
+}
+
+Failure Resumption::restore(const SessionTraces& traces) try {
+  SessionState& state = *session_.state_;
+  for (const std::string& name : traces.custom_settings) state.settings.declare(name);
+  state.rights.own_passwords() = traces.own_passwords;
+  return nullptr;
+} catch (const SqlError& error) {
+  return std::make_unique<SqlError>(error);
 }
 
 // A revocation counts only once the witnesses have it too (SE5 in seal.h).
@@ -39,9 +85,10 @@ const CommitAnswer* Resumption::answer_of_commit() const {
 
 bool Resumption::is_pinned_after_commit() const {
   const SessionState& state = *session_.state_;
-  const ObjectChanges& changes = state.catalog.changes();
+  const CatalogView& catalog = state.catalog;
   const Notifier* const notifier = state.block.notifier();
-  return is_pinned() || changes.lower_bound(temporary_namespace_id) != changes.end() ||
+  return is_pinned_otherwise() ||
+         ((catalog.has_temporaries() || changes_temporaries(catalog)) && shows_temporaries(catalog)) ||
          (notifier != nullptr && notifier->has_request_to_listen());
 }
 

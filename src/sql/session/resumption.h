@@ -5,6 +5,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
 
 #include "sql/catalog/object.h"
 #include "sql/session/session.h"
@@ -15,6 +18,14 @@ namespace spillway::sql {
 struct SequenceValues {
   std::map<ObjectId, int64_t> current;
   std::optional<ObjectId> last;
+};
+
+// What a transaction leaves in its session even if it rolls back. Both lists only grow.
+struct SessionTraces {
+  std::vector<std::string> custom_settings;
+  std::vector<PasswordId> own_passwords;
+
+  static auto fields(auto& t) { return std::tie(t.custom_settings, t.own_passwords); }
 };
 
 class Resumption {
@@ -30,6 +41,8 @@ class Resumption {
   TransactionOptions modes_to_chain(bool commits) const;
   // True if that has changed them.
   bool update(SequenceValues& values) const;
+  bool is_outdated(const SessionTraces& traces) const;
+  SessionTraces traces() const;
 
   // These two are for while a commit takes its place. The first is null unless all that is left of the client's
   // message is that answer, and the commit leaves the profile as it is.
@@ -40,8 +53,11 @@ class Resumption {
   [[nodiscard]] Failure restore(const SessionProfile& profile, const SequenceValues& sequences);
   // In place of the block that the client had open. It has failed, and whatever would go on with it gets 40001.
   [[nodiscard]] Failure begin_lost_block(const TransactionOptions& modes, bool is_told);
+  [[nodiscard]] Failure restore(const SessionTraces& traces);
 
  private:
+  bool is_pinned_otherwise() const;  // Than by temporary objects.
+
   Session& session_;
 };
 

@@ -224,6 +224,13 @@ void Settings::restore(const SettingDefaults& committed) {
   refresh();
 }
 
+std::vector<std::string> Settings::custom_names() const {
+  std::vector<std::string> names;
+  names.reserve(custom_.size());
+  for (const auto& custom : custom_) names.push_back(custom->name);
+  return names;
+}
+
 void Settings::refresh() {
   const auto value = [&](std::string_view name) { return value_of(parameter_named(name)); };
   limits_.timeout = duration_setting(value("statement_timeout"));

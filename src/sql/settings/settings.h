@@ -108,6 +108,10 @@ class Settings {
   // each value was checked when it was set.
   SettingDefaults committed() const;
   void restore(const SettingDefaults& committed);
+  // The application's own parameters exist for good, even if they were reset or set only for one transaction.
+  size_t custom_count() const { return custom_.size(); }
+  std::vector<std::string> custom_names() const;
+  void declare(std::string_view custom_name) { parameter_to_set(custom_name); }
 
   // Null if there is none. One of the application's exists once the session has given it a value.
   const Parameter* find(std::string_view name) const;

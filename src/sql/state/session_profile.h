@@ -18,17 +18,20 @@
 #include "spillway/locks.h"
 #include "sql/settings/settings.h"
 #include "sql/state/client.h"
+#include "sql/types/enumeration.h"
 #include "sql/types/persistent_map.h"
 #include "sql/types/time_zone.h"
 
 namespace spillway::sql {
 
 // All that it takes to prepare a statement again, and to tell whether it still gives what its client expects.
+// It is replaced whenever the statement's literals are read anew.
 struct StatementDefinition {
   std::string text;
   std::vector<Type> parameter_types;
   ResultColumns columns;
   std::optional<LiteralTime> literal_time = {};  // For literals such as 'today'.
+  std::vector<EnumLiteral> enum_literals = {};   // Their labels may be renamed later.
 };
 
 // Each change of a PersistentMap copies the keys on its path, and a client's name may be as long as a message.

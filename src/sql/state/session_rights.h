@@ -132,6 +132,7 @@ class SessionRights final : private ObjectObserver {
   // it out.
   void require_current_login();
   void note_new_password(const Role& role);
+  std::vector<PasswordId>& own_passwords() { return own_passwords_; }
 
  private:
   friend class OwnerScope;

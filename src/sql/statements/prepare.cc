@@ -26,15 +26,26 @@ struct PreparedQuery {
     std::shared_ptr<const Plan> fresh = make_plan(session, tree, statement, parameters);
     require_same_columns(*fresh, *definition);
     plan = std::move(fresh);
-    if (!keeps_literals) literal_time = session.time().for_literals();
+    if (!keeps_literals && (plan->has_time_literals || !plan->enum_literals.empty())) redefine(session);
     return *plan;
   }
 
+  void redefine(SessionState& session) {
+    const auto* const present = session.profiles.present().prepared.find(name);
+    const bool has_its_name = present != nullptr && *present == definition;
+    StatementDefinition fresh = *definition;
+    fresh.literal_time = session.time().for_literals();
+    fresh.enum_literals = plan->enum_literals;
+    definition = std::make_shared<const StatementDefinition>(std::move(fresh));
+    if (has_its_name)
+      session.profiles.change([&](SessionProfile& next) { next.prepared.set(SharedName(name), definition); });
+  }
+
+  std::string name;
   std::shared_ptr<const StatementDefinition> definition;
   std::shared_ptr<const ParseTree> tree;
   const ast::Stmt* statement;
   std::shared_ptr<const Plan> plan;
-  LiteralTime literal_time;
 };
 
 namespace {
@@ -54,7 +65,7 @@ class ExecutePrepared final : public Command {
     Evaluation evaluate(execution);
     for (const Expression* argument : arguments_) inner->add_parameter(evaluate(*argument));
     session.plan_and_lock([&]() -> const Plan& { return query_->current_plan(session); });
-    inner->set_literal_time(query_->literal_time);
+    inner->set_literal_time(query_->definition->literal_time);
     const std::shared_ptr<const Plan> plan = query_->plan;
     return inner->run(*plan, rows);
   }
@@ -77,10 +88,11 @@ const std::shared_ptr<PreparedQuery>& prepared_query(SessionState& session, std:
   const auto tree = std::make_shared<const ParseTree>(definition->text);
   const ast::Stmt* const statement = tree->statements().front().as<ast::PrepareStmt>()->statement;
   const std::shared_ptr<const Plan> plan =
-      make_plan(session, tree, statement, {.types = definition->parameter_types});
+      make_plan(session, tree, statement,
+                {.types = definition->parameter_types, .enum_literals = definition->enum_literals});
   require_same_columns(*plan, *definition);
   return session.prepared_queries[std::string(name)] = std::make_shared<PreparedQuery>(
-             PreparedQuery{definition, tree, statement, plan, *definition->literal_time});
+             PreparedQuery{std::string(name), definition, tree, statement, plan});
 }
 
 }  // namespace
@@ -104,11 +116,12 @@ std::unique_ptr<Command> plan_prepare(const ast::PrepareStmt& statement) {
     const std::shared_ptr<const ParseTree>& tree = execution.plan().parse_tree;
     const std::shared_ptr<const Plan> plan = make_plan(session, tree, statement.statement, parameters);
     const LiteralTime time = session.time().for_literals();
-    const auto definition = std::make_shared<const StatementDefinition>(StatementDefinition{
-        execution.plan().text, plan->declared_parameter_types(), plan->command->columns(), time});
+    const auto definition = std::make_shared<const StatementDefinition>(
+        StatementDefinition{execution.plan().text, plan->declared_parameter_types(), plan->command->columns(),
+                            time, plan->enum_literals});
     const std::string name(statement.name);
     session.prepared_queries[name] =
-        std::make_shared<PreparedQuery>(PreparedQuery{definition, tree, statement.statement, plan, time});
+        std::make_shared<PreparedQuery>(PreparedQuery{name, definition, tree, statement.statement, plan});
     session.profiles.change([&](SessionProfile& next) { next.prepared.set(SharedName(name), definition); });
   });
 }
