@@ -1,5 +1,6 @@
 // X1, X2 and RC4: what was ended or cancelled stays so, whatever a gateway has missed.
 #include "pgwire/testing/gateway_scene.h"
+#include "txn/outcomes/outcomes.h"
 
 namespace spillway::pgwire {
 namespace {
