@@ -123,12 +123,13 @@ Status Node::take_deliveries(io::Channel& source) {
       continue;
     }
     Decoder in(message.payload);
-    const auto ticket = in.get<page::Ticket>();
+    const auto delivery = in.get<page::Delivery>();
     if (message.type != io::type_of(TransferMessage::page)) in.fail();
     RETURN_IF_ERROR(in.finish("delivery of a page"));
     {
       const std::lock_guard lock(latch_);
-      service_.take_delivery(ticket, message.attachment);
+      // Hanging up fails the source's order, so that the primary turns to another source.
+      RETURN_IF_ERROR(service_.take_delivery(delivery, message.attachment));
     }
     has_delivery_.wake();
     give_way_to_fetches(count);
@@ -139,7 +140,7 @@ Status Node::read_images(std::span<const page::WantedPage> pages, page::Images& 
   for (size_t i = 0; i < pages.size(); ++i) {
     give_way_to_fetches(i);
     const std::lock_guard lock(latch_);
-    if (!service_.write_image(pages[i].id, images.add())) images.remove_last();
+    if (!service_.write_image(pages[i].id, images.add(service_.origin()))) images.remove_last();
   }
   return {};
 }

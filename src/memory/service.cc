@@ -59,6 +59,7 @@ Result<Welcome> Service::greet(const Hello& hello, const log::Lineage& lineage) 
     point_ = {};
   }
   point_ = {lineage.history, lineage.current(), point_.position};
+  lineage_ = lineage;
   awaited_.clear();  // Their redo came over another connection, and some of it may be missing.
   cache_.provenance().incarnation = incarnation_;
   return Welcome{incarnation_, predecessor_, occupancy(), keeps_pages_};
@@ -220,11 +221,16 @@ Outcome Service::list(const Operation& operation, std::string& copies) const {
   return Outcome::done;
 }
 
-void Service::take_delivery(page::Ticket ticket, Bytes image) {
+Status Service::take_delivery(const page::Delivery& delivery, Bytes image) {
+  const page::Origin& origin = delivery.origin;
+  if (!lineage_.includes({.timeline = log::TimelineId{origin.timeline}, .position = origin.position})) {
+    ++deliveries_ignored_;
+    return error(Code::conflict, "its pages are of another history");  // S6.
+  }
   const PageId id = page::Page::id_in_image(image);
-  const std::optional<std::string> kept_redo = awaited_.take(id, ticket);
+  const std::optional<std::string> kept_redo = awaited_.take(id, delivery.ticket);
   ++(kept_redo ? deliveries_taken_ : deliveries_ignored_);
-  if (!kept_redo) return;
+  if (!kept_redo) return {};
   CHECK(cache_.find(id) == nullptr);  // S5.
   const PageCache::InHand in_hand(cache_, id);
   if (CheckedPage& copy = cache_.find_or_insert(id); copy.assign_image(id, image)) {
@@ -237,6 +243,7 @@ void Service::take_delivery(page::Ticket ticket, Bytes image) {
   while (const std::optional<Operation> operation = read_operation(redo)) {
     if (perform(*operation, Guess(), no_copies) == Outcome::damaged) cache_.erase(id);
   }
+  return {};
 }
 
 bool Service::write_image(PageId id, std::string& out) {

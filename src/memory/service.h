@@ -7,7 +7,8 @@
 //   S5. It takes from other nodes only pages that its present primary has announced, and that it lacks.
 //       So S1 and S2 hold for them too.
 //   S6. All its copies are of the log of the primary that it met last (LI3). In another history the same
-//       version is another page, so it gives up everything for a primary whose log does not include them.
+//       version is another page, so it gives up everything for a primary whose log does not include them,
+//       and takes no page from a node whose own pages that log does not include.
 //   S7. A guest can only fetch, and changes nothing: no copy, no epoch, and not which pages count as used.
 //   S8. S1, S2 and S6 also hold across a restart that keeps the segment.
 #pragma once
@@ -42,8 +43,10 @@ class Service {
   void announce_leaving() { is_leaving_ = true; }
   void forget_epoch() { newest_epoch_ = {}; }
 
-  // For transfers. A page that is not awaited under the ticket is ignored.
-  void take_delivery(page::Ticket ticket, Bytes image);
+  // For transfers. A page that is not awaited under the ticket is ignored. Fails if it is of another history.
+  Status take_delivery(const page::Delivery& delivery, Bytes image);
+  // Of all its copies.
+  page::Origin origin() const { return {raw(point_.timeline), point_.position}; }
   // False if it has no sound copy.
   bool write_image(PageId id, std::string& out);
 
@@ -77,6 +80,7 @@ class Service {
   const Incarnation predecessor_ = cache_.provenance().incarnation;
   Epoch& newest_epoch_ = cache_.provenance().newest_epoch;  // S8.
   log::TimelinePoint& point_ = cache_.provenance().point;   // S6.
+  log::Lineage lineage_;                                    // Of the primary that it met last.
   AwaitedPages awaited_;                                    // None of them is in the cache.
   std::vector<Operation> operations_;                       // Of the request in hand.
 

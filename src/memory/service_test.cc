@@ -52,7 +52,7 @@ class MemoryService : public testing::Test {
     return image;
   }
   void deliver(page::Ticket shown, uint64_t id, uint64_t version) {
-    service_.take_delivery(shown, image_of(id, version));
+    CHECK_OK(service_.take_delivery({shown}, image_of(id, version)));
   }
   Lsn held_version(uint64_t id) {
     const auto page = std::make_unique<page::Page>();
@@ -158,7 +158,7 @@ TEST_F(MemoryService, APageThatIsTooOldForItsRedoOrDamagedIsGivenUp) {
   ASSERT_EQ(await(8, 100), Outcome::done);
   std::string image = image_of(8, 100);
   image.back() ^= 1;
-  service_.take_delivery(ticket, image);
+  ASSERT_OK(service_.take_delivery({ticket}, image));
   EXPECT_EQ(service_.occupancy().held_pages, 0);
 }
 
@@ -237,6 +237,33 @@ TEST_F(MemoryService, GivesUpPagesOfATimelineThatThePrimaryHasForgotten) {
   for (uint64_t start = 1; start <= log::Lineage::max_recent_timelines; ++start)
     lineage = lineage.continued(Lsn{200 + 8 * start}, log::TimelineId{1 + start}, false).recent();
   EXPECT_EQ(must(service_.greet({.epoch = epoch}, lineage)).occupancy.held_pages, 0);
+}
+
+TEST_F(MemoryService, TakesNoPageFromANodeThatHasGoneOnInAnotherHistory) {
+  Service source(Incarnation{2}, 4);
+  const auto park_on_source = [&](uint64_t version) {
+    std::string request;
+    write_operation(request,
+                    {Action::park, PageId{7}, Lsn{version}, sealed_page(PageId{7}, Lsn{version})->bytes()});
+    CHECK_OK(source.serve(epoch, request, reply_));
+  };
+  const log::Lineage put_back = log::Lineage().continued(Lsn{150}, log::TimelineId{1}, false);
+  ASSERT_OK(service_.greet({.epoch = epoch}, put_back).status());
+  const auto transfer = [&] {
+    std::string request;
+    write_operation(request, {Action::await, PageId{7}, Lsn{200}, bytes_of(Announcement{ticket})});
+    CHECK_OK(service_.serve(epoch, request, reply_, put_back.current()));
+    std::string image;
+    CHECK(source.write_image(PageId{7}, image));
+    return service_.take_delivery({ticket, source.origin()}, image);
+  };
+
+  park_on_source(100);
+  EXPECT_OK(transfer());
+  EXPECT_EQ(service_.occupancy().held_pages, 1);
+  park_on_source(200);
+  EXPECT_CODE(transfer(), Code::conflict);
+  EXPECT_EQ(service_.occupancy().held_pages, 0);
 }
 
 TEST_F(MemoryService, RefusesAnotherVersionOfTheProtocol) {

@@ -21,7 +21,7 @@ void fuzz(Bytes input) {
   for (Decoder in(input); !in.at_end();) {
     const Bytes request = in.get_raw(in.get<uint16_t>());
     page::TransferOrder::decode(request).status().ignore();
-    service.take_delivery(page::Ticket{0}, request);
+    service.take_delivery({}, request).ignore();
     if (!service.serve(Epoch{1}, request, reply).ok()) continue;
     CHECK_OK(memory::read_reply(request, {.payload = reply.payload, .attachment = reply.copies}, check_copy)
                  .status());

@@ -80,7 +80,7 @@ Status InProcessStorage::read_images(std::span<const page::WantedPage> pages, pa
     const auto found = pages_.find(wanted.id);
     if (found == pages_.end()) continue;
     CHECK(found->second.lsn() >= wanted.at_least);  // R1.
-    found->second.write_image(images.add());
+    found->second.write_image(images.add({}));
     pages_read_.add();
   }
   return io::sleep_for(transfer_delay_);

@@ -5,7 +5,7 @@
 //                                     size of the list (4), and for each page its id (8) and
 //                                     least version (8)
 //   2 report        source   primary  nothing, or why the order failed
-//   3 page          source   home     ticket (8)                                                  the image
+//   3 page          source   home     ticket (8), timeline (8), position (8)                      the image
 //   4 end of batch  source   home
 //   5 receipt       home     source
 #include "page/transfer/protocol.h"

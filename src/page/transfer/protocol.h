@@ -20,7 +20,7 @@ enum class TransferMessage : io::MessageType {
   order = 1,  // A TransferOrder.
   report,     // Empty if the order was carried out, or else the reason why not.
   // Of Service::delivery.
-  page,          // A Ticket, with the page's image as the attachment.
+  page,          // A Delivery, with the page's image as the attachment.
   end_of_batch,  // Empty.
   receipt,       // Empty. The node has dealt with everything before it.
 };
@@ -32,6 +32,18 @@ inline constexpr io::ChannelLimits transfer_channel_limits{.message_bytes = 32 *
 // source and the destination. A memory node takes no page without it, so neither a stranger nor a
 // source that has been taken over can replace what a node holds (R12).
 enum class Ticket : uint64_t {};
+
+// The log that a source's pages were made from, as the timeline and the position of a log::TimelinePoint. In
+// another history the same version is another page, and neither its checksum nor the ticket tells (R23).
+struct Origin {
+  uint64_t timeline = 0;
+  Lsn position{};
+};
+
+struct Delivery {
+  Ticket ticket{};
+  Origin origin;
+};
 
 struct WantedPage {
   PageId id;

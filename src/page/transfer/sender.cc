@@ -8,10 +8,11 @@ namespace {
 // This only clears away the connections of a primary that has vanished.
 constexpr io::Duration longest_wait_for_an_order = std::chrono::seconds(60);
 
-Status send_batch(io::Channel& channel, Ticket ticket, std::span<const std::string> images,
+Status send_batch(io::Channel& channel, Ticket ticket, std::span<const Images::Image> images,
                   io::Deadline deadline) {
-  for (const std::string& image : images) {
-    RETURN_IF_ERROR(channel.send({io::type_of(TransferMessage::page), bytes_of(ticket), image}, deadline));
+  for (const auto& [origin, image] : images) {
+    const Delivery delivery{ticket, origin};
+    RETURN_IF_ERROR(channel.send({io::type_of(TransferMessage::page), bytes_of(delivery), image}, deadline));
   }
   RETURN_IF_ERROR(channel.send({io::type_of(TransferMessage::end_of_batch)}, deadline));
   ASSIGN_OR_RETURN(const io::Message answer, channel.receive(deadline));
@@ -56,7 +57,7 @@ Status PageSender::carry_out(const TransferOrder& order, Images& images) {
   return read;
 }
 
-Status PageSender::deliver(const TransferOrder& order, std::span<const std::string> images) {
+Status PageSender::deliver(const TransferOrder& order, std::span<const Images::Image> images) {
   const io::Deadline deadline = io::after(TransferOrder::time_to_deliver);
   Destination& destination = destinations_[order.destination];
   RETURN_IF_ERROR(destination.connections.acquire(deadline));

@@ -21,18 +21,25 @@ namespace spillway::page {
 // at once. Faulting it in again was half of what a page cost its source.
 class Images {
  public:
-  // An empty one, which lasts until the next call.
-  std::string& add() {
+  struct Image {
+    Origin origin;
+    std::string bytes;
+  };
+
+  // An empty one, which lasts until the next call. `origin` must cover the page that is put there.
+  std::string& add(const Origin& origin) {
     if (count_ == buffers_.size()) buffers_.emplace_back();
-    buffers_[count_].clear();
-    return buffers_[count_++];
+    Image& image = buffers_[count_++];
+    image.origin = origin;
+    image.bytes.clear();
+    return image.bytes;
   }
   void remove_last() { --count_; }
   void clear() { count_ = 0; }
-  std::span<const std::string> all() const { return {buffers_.data(), count_}; }
+  std::span<const Image> all() const { return {buffers_.data(), count_}; }
 
  private:
-  std::vector<std::string> buffers_;
+  std::vector<Image> buffers_;
   size_t count_ = 0;
 };
 
@@ -62,7 +69,7 @@ class PageSender {
 
   Status take_orders(io::Channel& primary);
   Status carry_out(const TransferOrder& order, Images& images);
-  Status deliver(const TransferOrder& order, std::span<const std::string> images);
+  Status deliver(const TransferOrder& order, std::span<const Images::Image> images);
 
   io::Environment& environment_;
   const ClusterId cluster_;

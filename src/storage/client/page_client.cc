@@ -378,6 +378,8 @@ Status PageClient::receive_replies(io::Channel& channel, Replica& replica) {
     }
     RETURN_IF_ERROR(message.status());
     ASSIGN_OR_RETURN(const Reply reply, Reply::parse(*message));
+    if (lineage_ && !lineage_->includes(reply.point))  // C4. The next connection logs it.
+      return error(Code::conflict, "its pages are of another history");
     deliver(reply, replica);
   }
 }

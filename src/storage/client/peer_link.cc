@@ -15,14 +15,10 @@ Result<PeerLink> PeerLink::connect(io::Environment& environment, const io::Addre
   ASSIGN_OR_RETURN(auto channel, io::Channel::connect(environment, address, cluster, io::Service::page_peer,
                                                       io::after(time_to_connect), page_channel_limits));
   PeerLink link(std::move(channel), std::move(vet));
-  RETURN_IF_ERROR(link.vet_point(time_to_connect));
+  if (!link.vet_) return link;
+  RETURN_IF_ERROR(link.send(MessageKind::read_point, {}));
+  RETURN_IF_ERROR(link.receive(time_to_connect).status());
   return link;
-}
-
-Status PeerLink::vet_point(io::Duration patience) {
-  if (!vet_) return {};
-  ASSIGN_OR_RETURN(const log::TimelinePoint point, ask_for_point(*channel_, io::after(patience)));
-  return vet_(point);
 }
 
 Result<Placement> PeerLink::read_placement(Lsn position) {
@@ -88,7 +84,7 @@ Status PeerLink::receive_pages(ExtentId extent, const Layout& layout, TakePage t
   const auto page = std::make_unique<page::Page>();
   for (PageId least = layout.first_page(extent);; least = page->id() + 1) {
     ASSIGN_OR_RETURN(const Reply reply, receive());
-    if (reply.kind == MessageKind::data) return vet_point();
+    if (reply.kind == MessageKind::data) return {};
     RETURN_IF_ERROR(page->read_image(reply.content));
     if (page->id() < least || layout.extent_of(page->id()) != extent || page->is_slice()) {
       return error(Code::corrupt, "page {} does not belong here in a copy of extent {}", page->id(), extent);
@@ -101,7 +97,7 @@ Status PeerLink::read_latest_page(PageId id, Lsn at_least, page::Page& out) {
   RETURN_IF_ERROR(send(MessageKind::read_latest_page, bytes_of(PageRequest{id, at_least})));
   ASSIGN_OR_RETURN(const Reply reply, receive());
   RETURN_IF_ERROR(out.read_image(reply.content));
-  if (out.id() == id && out.lsn() >= at_least) return vet_point();
+  if (out.id() == id && out.lsn() >= at_least) return vet(reply.point);
   return error(Code::corrupt, "asked for page {} at {}, got page {} at {}", id, at_least, out.id(),
                out.lsn());
 }
@@ -116,6 +112,8 @@ Result<Reply> PeerLink::receive(io::Duration patience) {
   ASSIGN_OR_RETURN(Reply reply, Reply::parse(message));
   if (reply.id != request_) return error(Code::invalid_argument, "a page store answered another request");
   RETURN_IF_ERROR(reply.refusal);
+  // A run of pages ends with one of these. A backup saves each point that it is shown.
+  if (reply.kind == MessageKind::data) RETURN_IF_ERROR(vet(reply.point));
   return reply;
 }
 

@@ -20,7 +20,7 @@ class PeerLink {
 
   using Vet = std::function<Status(const log::TimelinePoint& of_peer)>;
 
-  // `vet` is shown the store's point at once, and again at the end of each request that has brought pages:
+  // `vet` is shown the store's point at once, and again at the end of each answer:
   // the store has moved on meanwhile, and the pages with it (PV1).
   static Result<PeerLink> connect(io::Environment& environment, const io::Address& address, ClusterId cluster,
                                   Vet vet = nullptr);
@@ -44,7 +44,7 @@ class PeerLink {
   PeerLink(std::unique_ptr<io::Channel> channel, Vet vet)
       : channel_(std::move(channel)), vet_(std::move(vet)) {}
 
-  Status vet_point(io::Duration patience = std::chrono::seconds(3));
+  Status vet(const log::TimelinePoint& point) const { return vet_ ? vet_(point) : Status(); }
   Status send(MessageKind kind, Bytes request);
   Result<Reply> receive(io::Duration patience = std::chrono::seconds(3));
   Result<std::vector<Lsn>> receive_versions(const Layout& layout);

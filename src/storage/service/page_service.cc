@@ -109,10 +109,15 @@ Status PageService::answer_peer(const Request& request) {
   }
 }
 
-Status PageService::read_point(const Request& request) {
-  const log::TimelinePoint point = source_.provenance().point();
-  return send_data(request.channel, request.id, bytes_of(point), io::after(longest_send));
+Status PageService::reply_with_page(const Request& request, Bytes image) {
+  return send_page(request.channel, request.id, source_.provenance().point(), image, io::after(longest_send));
 }
+
+Status PageService::reply_with_data(const Request& request, Bytes data) {
+  return send_data(request.channel, request.id, source_.provenance().point(), data, io::after(longest_send));
+}
+
+Status PageService::read_point(const Request& request) { return reply_with_data(request, {}); }
 
 Status PageService::read_page(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<PageRequest>(request.body));
@@ -123,7 +128,7 @@ Status PageService::read_page(const Request& request) {
   page.write_image(image);
   if (slow_storage_.is_on()) RETURN_IF_ERROR(slow_storage_.hold_back_page(store_count()));
   pages_sent_.add();
-  return send_page(request.channel, request.id, image, io::after(longest_send));
+  return reply_with_page(request, image);
 }
 
 Status PageService::read_for_transfer(std::span<const page::WantedPage> pages, io::Deadline deadline,
@@ -146,7 +151,7 @@ Status PageService::read_versions(const Request& request) {
   ASSIGN_OR_RETURN(const auto versions,
                    reader_.read_versions(wanted.first, wanted.count, wanted.position,
                                          io::after(primary_patience), PageReader::FreePages::absent));
-  return send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
+  return reply_with_data(request, bytes_of_all(versions));
 }
 
 Status PageService::read_outlines(const Request& request) {
@@ -170,7 +175,7 @@ Status PageService::read_outlines(const Request& request) {
     RETURN_IF_ERROR(
         scan_beside_commits(layout.extent_of(wanted.first + done), wanted.position, no_lsn, add_outline));
   }
-  return send_data(request.channel, request.id, bytes_of_all(outlines), io::after(longest_send));
+  return reply_with_data(request, bytes_of_all(outlines));
 }
 
 Status PageService::read_latest_page(const Request& request) {
@@ -179,14 +184,14 @@ Status PageService::read_latest_page(const Request& request) {
   RETURN_IF_ERROR(reader_.copy_latest(wanted.page, wanted.version, page, io::after(peer_patience)));
   std::string image;
   page.write_image(image);
-  return send_page(request.channel, request.id, image, io::after(longest_send));
+  return reply_with_page(request, image);
 }
 
 Status PageService::read_placement(const Request& request) {
   ASSIGN_OR_RETURN(const auto wanted, parse<ExtentRequest>(request.body));
   ASSIGN_OR_RETURN(const SharedPlacement placement,
                    reader_.read_placement(wanted.position, io::after(peer_patience)));
-  return send_data(request.channel, request.id, placement->encode(), io::after(longest_send));
+  return reply_with_data(request, placement->encode());
 }
 
 Status PageService::list_extents(const Request& request) {
@@ -194,7 +199,7 @@ Status PageService::list_extents(const Request& request) {
   ASSIGN_OR_RETURN(const ExtentList list, reader_.list_extents(wanted.position, io::after(peer_patience)));
   std::string data;
   Encoder(data).put(list.shards).put_vector(list.extents);
-  return send_data(request.channel, request.id, data, io::after(longest_send));
+  return reply_with_data(request, data);
 }
 
 Status PageService::list_versions(const Request& request) {
@@ -203,7 +208,7 @@ Status PageService::list_versions(const Request& request) {
   ASSIGN_OR_RETURN(const auto versions,
                    reader_.read_versions(layout.first_page(wanted.extent), layout.extent_pages,
                                          wanted.position, io::after(peer_patience)));
-  return send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send));
+  return reply_with_data(request, bytes_of_all(versions));
 }
 
 Status PageService::copy_extent(const Request& request) {
@@ -216,11 +221,11 @@ Status PageService::copy_extent(const Request& request) {
       const size_t piece_bytes = std::exchange(unpaced_bytes, 0);
       if (wanted.haste != Haste::urgent) RETURN_IF_ERROR(unhurried_copies_.pace(piece_bytes));
     }
-    return send_page(request.channel, request.id, image, io::after(longest_send));
+    return reply_with_page(request, image);
   };
   RETURN_IF_ERROR(
       reader_.scan_extent(wanted.extent, wanted.position, wanted.since, io::after(peer_patience), send));
-  return send_data(request.channel, request.id, {}, io::after(longest_send));
+  return reply_with_data(request, {});
 }
 
 Status PageService::copy_changes(const Request& request) {
@@ -230,14 +235,14 @@ Status PageService::copy_changes(const Request& request) {
       const auto versions,
       reader_.read_versions(layout.first_page(wanted.extent), layout.extent_pages, wanted.position,
                             io::after(peer_patience), PageReader::FreePages::absent));
-  RETURN_IF_ERROR(send_data(request.channel, request.id, bytes_of_all(versions), io::after(longest_send)));
+  RETURN_IF_ERROR(reply_with_data(request, bytes_of_all(versions)));
   if (std::ranges::max(versions) >= wanted.since) {
     RETURN_IF_ERROR(scan_beside_commits(wanted.extent, wanted.position, wanted.since, [&](Bytes image) {
       backup_bytes_.add(image.size());
-      return send_page(request.channel, request.id, image, io::after(longest_send));
+      return reply_with_page(request, image);
     }));
   }
-  return send_data(request.channel, request.id, {}, io::after(longest_send));
+  return reply_with_data(request, {});
 }
 
 Status PageService::digest_extent(const Request& request) {
@@ -255,13 +260,13 @@ Status PageService::digest_extent(const Request& request) {
   const Status indexed = reader_.check_indexes(wanted.extent);
   RETURN_IF_ERROR(scanned);
   RETURN_IF_ERROR(indexed);
-  return send_data(request.channel, request.id, bytes_of_all(digests), io::after(longest_send));
+  return reply_with_data(request, bytes_of_all(digests));
 }
 
 Status PageService::check_files(const Request& request) {
   if (!request.body.empty()) return error(Code::invalid_argument, "a check of the files has no arguments");
   RETURN_IF_ERROR(check_files_());
-  return send_data(request.channel, request.id, {}, io::after(longest_send));
+  return reply_with_data(request, {});
 }
 
 Status PageService::scan_beside_commits(ExtentId extent, Lsn position, Lsn since,

@@ -3,6 +3,8 @@
 //       time, because what it asks for names the position that the answer must have reached.
 //   V2. A request that cannot be answered soon is refused, so that the caller turns elsewhere.
 //   V3. A malformed request ends its connection, and nothing else.
+//   V4. Each answer bears the point that the pages had reached once it was read (R23). One from the start of
+//       the connection would not do, since the store may follow the log of other keepers meanwhile.
 #pragma once
 
 #include <functional>
@@ -29,7 +31,7 @@ class PageService {
         source_(source),
         check_files_(std::move(check_files)),
         slow_storage_(options.slow_pages_per_second),
-        transfer_reader_(environment, reader, slow_storage_, options.self.role),
+        transfer_reader_(environment, reader, source.provenance(), slow_storage_, options.self.role),
         sender_(environment, options.cluster, std::bind_front(&PageService::read_for_transfer, this)),
         unhurried_copies_(options.self.role == StoreRole::beside_keeper ? 64 * MiB : 128 * MiB),
         backups_and_checks_(160 * MiB, options.self.role == StoreRole::beside_keeper ? 80 * MiB : 160 * MiB) {
@@ -58,6 +60,9 @@ class PageService {
   void handle(const Request& request, Answer answer);
   Status answer_primary(const Request& request);
   Status answer_peer(const Request& request);
+  // V4.
+  Status reply_with_page(const Request& request, Bytes image);
+  Status reply_with_data(const Request& request, Bytes data);
 
   Status read_point(const Request& request);
   Status read_page(const Request& request);

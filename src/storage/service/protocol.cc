@@ -9,7 +9,7 @@
 //                                                             bytes (2). It is for verify, at a backup's
 //                                                             pace
 //   Both       3 read_latest_page: page, least version        page, even if it is quarantined
-//   Both       36 read_point, first on a connection           data: the point of its pages
+//   Both       36 read_point, first on a connection           an empty data
 //   page_peer  4 read_placement: 0, position, 0, 0            data: the placement
 //   page_peer  5 list_extents: 0, position, 0, 0              data: listed shards, sized extent ids
 //   page_peer  6 copy_extent: extent, position, is urgent,    a page for each that is as recent, then an
@@ -19,7 +19,8 @@
 //                                                             keeper's control file are whole on the disk,
 //                                                             and no file has been removed. It is for verify
 //
-// `page` (64) has the image as its attachment; `data` is 65. A `refusal` (66) has a code and a text, and may
+// `page` (64) has the image as its attachment; `data` is 65. In both, the point of the store's pages (24)
+// follows the number. A `refusal` (66) has a code and a text, and may
 // take the place of any reply. A store waits 20 ms for redo that a primary's request needs, and 500 ms for a
 // peer's. The code `conflict` says that the version has been folded into a later image, and `corrupt` that
 // the page is quarantined. A malformed request closes the connection.
@@ -34,9 +35,11 @@ Result<Reply> Reply::parse(const io::Message& message) {
   Reply reply{.id = in.get<RequestId>(), .kind = static_cast<MessageKind>(message.type)};
   switch (reply.kind) {
     case MessageKind::page:
+      log::encoding::read(in, reply.point);
       reply.content = message.attachment;
       break;
     case MessageKind::data:
+      log::encoding::read(in, reply.point);
       reply.content = in.get_raw(in.rest().size());
       break;
     case MessageKind::refusal: {
@@ -58,7 +61,7 @@ Result<log::TimelinePoint> ask_for_point(io::Channel& channel, io::Deadline dead
   ASSIGN_OR_RETURN(const io::Message message, channel.receive(deadline));
   ASSIGN_OR_RETURN(const Reply reply, Reply::parse(message));
   RETURN_IF_ERROR(reply.refusal);
-  return log::decode<log::TimelinePoint>(reply.content, "point of a page store");
+  return reply.point;
 }
 
 std::string encode_request(RequestId id, Bytes request) {
@@ -67,13 +70,19 @@ std::string encode_request(RequestId id, Bytes request) {
   return payload;
 }
 
-Status send_page(io::Channel& channel, RequestId id, Bytes image, io::Deadline deadline) {
-  return channel.send({io::type_of(MessageKind::page), bytes_of(id), image}, deadline);
+Status send_page(io::Channel& channel, RequestId id, log::TimelinePoint point, Bytes image,
+                 io::Deadline deadline) {
+  const struct {
+    RequestId id;
+    log::TimelinePoint point;
+  } payload{id, point};
+  return channel.send({io::type_of(MessageKind::page), bytes_of(payload), image}, deadline);
 }
 
-Status send_data(io::Channel& channel, RequestId id, Bytes data, io::Deadline deadline) {
+Status send_data(io::Channel& channel, RequestId id, log::TimelinePoint point, Bytes data,
+                 io::Deadline deadline) {
   std::string payload;
-  Encoder(payload).put(id).put_raw(data);
+  Encoder(payload).put(id).put(point).put_raw(data);
   return channel.send({io::type_of(MessageKind::data), payload}, deadline);
 }
 

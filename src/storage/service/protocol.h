@@ -30,10 +30,11 @@ enum class MessageKind : io::MessageType {
   // From `verify`.
   check_files,  // Empty; answered by an empty `data` if the manifests and any control file are whole.
   // From anybody, first on a connection.
-  read_point,  // Empty; answered by `data`, which has the TimelinePoint of the store's pages (LI3).
+  read_point,  // Empty; answered by an empty `data`.
 
+  // After the number, these two have the TimelinePoint of the store's pages (LI3).
   page = 64,  // With the image as the attachment.
-  data,       // With the answer after the number.
+  data,       // With the answer after the point.
   refusal,    // With a Code and a text after the number. It may take the place of any reply.
 };
 
@@ -92,8 +93,9 @@ inline constexpr io::ChannelLimits page_channel_limits{.message_bytes = 4 * MiB,
 struct Reply {
   RequestId id{};
   MessageKind kind{};
-  Bytes content;   // The image, or the data.
-  Status refusal;  // Success, unless it is one.
+  log::TimelinePoint point;  // It covers the content. That of a refusal is in every log.
+  Bytes content;             // The image, or the data.
+  Status refusal;            // Success, unless it is one.
 
   static Result<Reply> parse(const io::Message& message);
 };
@@ -102,8 +104,10 @@ struct Reply {
 Result<log::TimelinePoint> ask_for_point(io::Channel& channel, io::Deadline deadline);
 
 std::string encode_request(RequestId id, Bytes request);
-Status send_page(io::Channel& channel, RequestId id, Bytes image, io::Deadline deadline);
-Status send_data(io::Channel& channel, RequestId id, Bytes data, io::Deadline deadline);
+Status send_page(io::Channel& channel, RequestId id, log::TimelinePoint point, Bytes image,
+                 io::Deadline deadline);
+Status send_data(io::Channel& channel, RequestId id, log::TimelinePoint point, Bytes data,
+                 io::Deadline deadline);
 Status send_refusal(io::Channel& channel, RequestId id, const Status& reason, io::Deadline deadline);
 
 }  // namespace spillway::storage

@@ -20,10 +20,11 @@ constexpr io::Duration longest_wait_for_redo = 200ms;
 
 }  // namespace
 
-TransferReader::TransferReader(io::Environment& environment, PageReader& reader, SlowStorage& slow_storage,
-                               StoreRole role)
+TransferReader::TransferReader(io::Environment& environment, PageReader& reader, const Provenance& provenance,
+                               SlowStorage& slow_storage, StoreRole role)
     : environment_(environment),
       reader_(reader),
+      provenance_(provenance),
       slow_storage_(slow_storage),
       busy_reads_(role == StoreRole::beside_keeper ? busy_reads_beside_log : busy_reads) {}
 
@@ -90,7 +91,9 @@ Status TransferReader::read_image(const page::WantedPage& wanted, page::Images& 
   if (read.is(Code::not_found) || read.is(Code::corrupt)) return {};
   RETURN_IF_ERROR(read);
   const bool is_usable = page->kind() != page::Kind::free && page->expect(wanted.id, page->lsn()).ok();
-  if (is_usable && !page->is_confidential()) page->write_image(images.add());
+  const log::TimelinePoint& point = provenance_.point();
+  if (is_usable && !page->is_confidential())
+    page->write_image(images.add({raw(point.timeline), point.position}));
   return {};
 }
 

@@ -17,6 +17,7 @@
 #include "io/tasks/sync.h"
 #include "page/transfer/protocol.h"
 #include "page/transfer/sender.h"
+#include "storage/common/provenance.h"
 #include "storage/extents/page_reader.h"
 #include "storage/placement/placement.h"
 #include "storage/service/slow_storage.h"
@@ -25,7 +26,8 @@ namespace spillway::storage {
 
 class TransferReader {
  public:
-  TransferReader(io::Environment& environment, PageReader& reader, SlowStorage& slow_storage, StoreRole role);
+  TransferReader(io::Environment& environment, PageReader& reader, const Provenance& provenance,
+                 SlowStorage& slow_storage, StoreRole role);
 
   // As page::PageSender::ReadImages.
   Status read(std::span<const page::WantedPage> pages, size_t store_count, io::Deadline deadline,
@@ -42,6 +44,7 @@ class TransferReader {
 
   io::Environment& environment_;
   PageReader& reader_;
+  const Provenance& provenance_;
   SlowStorage& slow_storage_;
   const size_t busy_reads_;
   io::Mutex next_batch_;  // Batches begin in order, so that each is over soon.
