@@ -142,8 +142,8 @@ Result<BackupCheck> check_backup(io::Environment& environment, const RestoreSour
   for (const BackupPart& part : opened.parts) check.bases = std::max(check.bases, part.chain.size() - 1);
   if (!archive) return check;
 
-  ASSIGN_OR_RETURN(ArchivedLog log,
-                   ArchivedLog::open(*archive, label.plan.cluster, label.point(), show, source.target.until));
+  ASSIGN_OR_RETURN(ArchivedLog log, ArchivedLog::open(*archive, label.plan.cluster, label.point(), show,
+                                                      source.target.until, source.target.timeline));
   const auto drop = [](const ExcerptsByShard&) { return Status(); };
   ASSIGN_OR_RETURN(const ArchiveEnd end,
                    read_archive(environment, log, label, source.target, {}, drop, show));

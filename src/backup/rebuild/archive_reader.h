@@ -24,8 +24,9 @@ namespace spillway::backup {
 // Where a restore is to end.
 struct RecoveryTarget {
   io::WallTime until = io::WallTime::max();
-  bool accepts_archive_end = false;  // The operator's word that nothing follows.
-  std::vector<io::Address> keepers;  // Whom to ask instead. If empty, those that the backup names.
+  bool accepts_archive_end = false;         // The operator's word that nothing follows.
+  std::vector<io::Address> keepers;         // Whom to ask instead. If empty, those that the backup names.
+  std::optional<log::TimelineId> timeline;  // The operator's choice, if the log has gone on in two ways.
 };
 
 struct ArchiveEnd {

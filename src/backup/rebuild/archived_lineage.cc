@@ -5,7 +5,6 @@
 #include <algorithm>
 
 namespace spillway::backup {
-namespace {
 
 std::string describe_branch(const ArchivedTimeline& first, const std::vector<ArchivedTimeline>& timelines) {
   std::vector<uint64_t> ids;
@@ -13,7 +12,14 @@ std::string describe_branch(const ArchivedTimeline& first, const std::vector<Arc
   return fmt::format("from position {} (timelines {:016x})", first.start, fmt::join(ids, ", "));
 }
 
-}  // namespace
+std::set<log::TimelineId> way_to(log::TimelineId last, const std::vector<ArchivedTimeline>& timelines) {
+  std::set<log::TimelineId> way;
+  while (way.insert(last).second) {
+    const auto found = std::ranges::find(timelines, last, &ArchivedTimeline::id);
+    if (found != timelines.end()) last = found->parent;
+  }
+  return way;
+}
 
 std::set<log::TimelineId> branch_of(log::TimelineId first, const std::vector<ArchivedTimeline>& timelines) {
   std::set<log::TimelineId> branch{first};
@@ -43,7 +49,7 @@ Result<ArchivedLineage> ArchivedLineage::find(const log::TimelinePoint& backup,
         other != timelines.end()) {
       return error(Code::invalid_argument,
                    "its log was continued twice after this backup: {}, and {}. Restore a later backup, or "
-                   "move the files that have any of the unwanted timelines in their names out of the archive",
+                   "give one of these as --timeline",
                    describe_branch(*next, timelines), describe_branch(*other, timelines));
     }
     lineage.history = next->history;

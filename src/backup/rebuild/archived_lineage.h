@@ -23,5 +23,9 @@ struct ArchivedLineage {
 
 // `first`, and all that went on from it.
 std::set<log::TimelineId> branch_of(log::TimelineId first, const std::vector<ArchivedTimeline>& timelines);
+// `last`, and all that it went on from.
+std::set<log::TimelineId> way_to(log::TimelineId last, const std::vector<ArchivedTimeline>& timelines);
+// For people.
+std::string describe_branch(const ArchivedTimeline& first, const std::vector<ArchivedTimeline>& timelines);
 
 }  // namespace spillway::backup

@@ -17,21 +17,28 @@ Result<bool> began_after(const ArchivedLog& log, const ArchivedTimeline& timelin
   return true;
 }
 
-// Whether its parent's log has also gone on in another way. After a mere restart it has not.
+// Whether the archive has log of its parent from beyond its start. After a mere restart it has not.
+Result<bool> is_outlasted_by_parent(const ArchivedLog& log, const ArchivedTimeline& timeline) {
+  std::set<std::string> nodes;
+  for (const ArchiveFile& file : log.files | std::views::reverse) {
+    if (file.name.start + archive_file_reach <= timeline.start) break;
+    if (file.name.timeline.id != timeline.parent) continue;
+    if (file.name.start >= timeline.start) return true;
+    if (!nodes.insert(file.node).second) continue;
+    ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, {.from = timeline.start}));
+    if (excerpt.end > timeline.start || excerpt.stop == ArchiveExcerpt::Stop::gap) return true;
+  }
+  return false;
+}
+
+// Whether its parent's log has also gone on in another way.
 Result<bool> is_fork(const ArchivedLog& log, const ArchivedTimeline& timeline,
                      const std::vector<ArchivedTimeline>& timelines) {
   const auto is_rival = [&](const ArchivedTimeline& other) {
     return other.parent == timeline.parent && other.id != timeline.id;
   };
   if (std::ranges::any_of(timelines, is_rival)) return true;
-  for (const ArchiveFile& file : log.files) {
-    if (file.name.timeline.id != timeline.parent || file.name.start + archive_file_reach <= timeline.start)
-      continue;
-    if (file.name.start >= timeline.start) return true;
-    ASSIGN_OR_RETURN(const ArchiveExcerpt excerpt, log.probe(file, {.from = timeline.start}));
-    if (excerpt.end > timeline.start || excerpt.stop == ArchiveExcerpt::Stop::gap) return true;
-  }
-  return false;
+  return is_outlasted_by_parent(log, timeline);
 }
 
 // Example: a copy from noon is put back at two. Were its timeline followed, a restore to one o'clock would
@@ -55,6 +62,53 @@ Result<std::vector<ArchivedTimeline>> without_later_forks(const ArchivedLog& log
       std::erase_if(*list, [&](const ArchivedTimeline& other) { return branch.contains(other.id); });
   }
   return timelines;
+}
+
+// Those that lead to the wanted timeline, and those that go on from its end.
+Result<std::vector<ArchivedTimeline>> without_unwanted_forks(const ArchivedLog& log,
+                                                             std::vector<ArchivedTimeline> timelines) {
+  if (!log.wanted_timeline) return timelines;
+  const std::set<log::TimelineId> way = way_to(*log.wanted_timeline, timelines);
+  std::set<log::TimelineId> unwanted;
+  for (const ArchivedTimeline& timeline : timelines) {
+    if (way.contains(timeline.id) || !way.contains(timeline.parent)) continue;
+    if (timeline.parent == *log.wanted_timeline) {
+      ASSIGN_OR_RETURN(const bool has_forked, is_outlasted_by_parent(log, timeline));
+      if (!has_forked) continue;
+    }
+    unwanted.merge(branch_of(timeline.id, timelines));
+  }
+  std::erase_if(timelines, [&](const ArchivedTimeline& timeline) { return unwanted.contains(timeline.id); });
+  return timelines;
+}
+
+// Example: former keepers lead for a moment, which begins a timeline, while the present ones keep running on
+// theirs. That timeline is then the only child, and yet it lacks commits that its parent has.
+Status check_is_only_way(const ArchivedLog& log, const log::Lineage& lineage,
+                         const std::vector<ArchivedTimeline>& timelines) {
+  size_t first_unchosen = 1;
+  if (log.wanted_timeline) {
+    const auto wanted =
+        std::ranges::find(lineage.timelines, *log.wanted_timeline, &log::Lineage::Timeline::id);
+    if (wanted == lineage.timelines.end()) {
+      return error(Code::invalid_argument,
+                   "the log that goes on from this backup does not reach timeline {:016x}",
+                   raw(*log.wanted_timeline));
+    }
+    first_unchosen += wanted - lineage.timelines.begin();
+  }
+  for (size_t index = first_unchosen; index < lineage.timelines.size(); ++index) {
+    const ArchivedTimeline timeline{lineage.history, lineage.timelines[index - 1].id,
+                                    lineage.timelines[index].id, lineage.timelines[index].start};
+    ASSIGN_OR_RETURN(const bool has_forked, is_outlasted_by_parent(log, timeline));
+    if (!has_forked) continue;
+    return error(
+        Code::invalid_argument,
+        "its log was continued twice after this backup: on timeline {:016x}, and {}. Each way may have "
+        "commits that the other lacks. Restore a later backup, or give one of these as --timeline",
+        raw(timeline.parent), describe_branch(timeline, timelines));
+  }
+  return {};
 }
 
 // A server that is lost is not waited for a second time.
@@ -86,8 +140,10 @@ Status follow_backup(ArchivedLog& log, const ArchiveListing& listing) {
   for (const ArchiveFile& file : log.files) all.insert(file.name.timeline);
   ASSIGN_OR_RETURN(std::vector<ArchivedTimeline> timelines,
                    without_later_forks(log, log.backup.position, log.until, {all.begin(), all.end()}));
-  Result<ArchivedLineage> continuation = ArchivedLineage::find(log.backup, std::move(timelines));
+  ASSIGN_OR_RETURN(timelines, without_unwanted_forks(log, std::move(timelines)));
+  Result<ArchivedLineage> continuation = ArchivedLineage::find(log.backup, timelines);
   RETURN_IF_ERROR(continuation.status().with_context(log.name));
+  RETURN_IF_ERROR(check_is_only_way(log, continuation->lineage, timelines).with_context(log.name));
   log.continuation = *std::move(continuation);
   std::erase_if(log.files, [&](const ArchiveFile& file) {
     return file.name.start >= log.continuation.lineage.end_of(file.name.timeline.id);
@@ -101,12 +157,13 @@ Status follow_backup(ArchivedLog& log, const ArchiveListing& listing) {
 
 Result<ArchivedLog> ArchivedLog::open(const Destination& archive, ClusterId cluster,
                                       const log::TimelinePoint& backup, const ShowProgress& show,
-                                      io::WallTime until) {
+                                      io::WallTime until, std::optional<log::TimelineId> wanted_timeline) {
   const std::string directory = archive_directory_of(archive.path, cluster);
   ArchivedLog log{cluster, archive.repositories.front()->describe(directory)};
   log.archive = &archive;
   log.backup = backup;
   log.until = until;
+  log.wanted_timeline = wanted_timeline;
   ASSIGN_OR_RETURN(const ArchiveListing listing, list_archive(log, show));
   RETURN_IF_ERROR(follow_backup(log, listing));
   return log;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 
 #include "backup/common/progress_meter.h"
@@ -21,13 +22,16 @@ struct ArchivedLog {
   const Repository* lost_repository = nullptr;
   log::TimelinePoint backup;
   io::WallTime until = io::WallTime::max();
+  std::optional<log::TimelineId> wanted_timeline;
   std::vector<ArchiveFile> tails;
   io::WallTime listed_at;
 
   // A copy that was put back after `until` does not count: the log is the one that there was at that time.
+  // It fails if the log has gone on in two ways, unless `wanted_timeline` lies on only one of them (R23).
   static Result<ArchivedLog> open(const Destination& archive, ClusterId cluster,
                                   const log::TimelinePoint& backup, const ShowProgress& show,
-                                  io::WallTime until = io::WallTime::max());
+                                  io::WallTime until = io::WallTime::max(),
+                                  std::optional<log::TimelineId> wanted_timeline = std::nullopt);
 
   // Finds the files that have been added since. It fails if they abandon log before `read_until`.
   Status list_again(Lsn read_until, const ShowProgress& show);

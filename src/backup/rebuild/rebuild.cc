@@ -68,8 +68,9 @@ class Rebuild {
     if (options_.archive == nullptr)
       return RestorePoint{label_.position, label_.as_of(), label_.point().timeline};
     const auto take = [this](const ExcerptsByShard& excerpts) { return sort(excerpts, max_lsn); };
-    ASSIGN_OR_RETURN(ArchivedLog log, ArchivedLog::open(*options_.archive, label_.plan.cluster,
-                                                        label_.point(), show_, options_.target.until));
+    ASSIGN_OR_RETURN(ArchivedLog log,
+                     ArchivedLog::open(*options_.archive, label_.plan.cluster, label_.point(), show_,
+                                       options_.target.until, options_.target.timeline));
     ASSIGN_OR_RETURN(const ArchiveEnd end,
                      read_archive(environment_, log, label_, options_.target, options_.shards, take, show_));
     return RestorePoint{end.position, end.time, end.timeline};

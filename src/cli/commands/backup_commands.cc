@@ -1,4 +1,6 @@
 
+#include <absl/strings/numbers.h>
+
 #include "cli/admin/backup.h"
 #include "cli/admin/bulk_work.h"
 #include "cli/admin/restore.h"
@@ -194,6 +196,17 @@ CLI::Option* add_restore_flags(CLI::App& command, const std::string& flag, backu
           "--accept-archive-end", source.target.accepts_archive_end,
           "Your word that nothing was committed after the archive's end, if no keepers can confirm that")
       ->needs(archive);
+  const auto set_timeline = [&source](const std::string& text) {
+    uint64_t id = 0;
+    if (!absl::SimpleHexAtoi(text, &id))
+      throw CLI::ValidationError("--timeline", "a timeline has 16 hexadecimal digits");
+    source.target.timeline = log::TimelineId{id};
+  };
+  command
+      .add_option_function<std::string>("--timeline", set_timeline,
+                                        "Which way to follow, if the archived log was continued twice")
+      ->needs(archive)
+      ->type_name("ID");
   return backup;
 }
 
