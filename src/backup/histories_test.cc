@@ -26,19 +26,23 @@ class CopyOfKeepers {
     for (size_t node = 0; node < disks_.size(); ++node) disks_[node] = fleet_.machine(node).disk().snapshot();
   }
 
-  void put_back() {
-    restart([&](size_t node) { fleet_.machine(node).disk().restore(disks_[node]); });
+  void put_back(bool on_trust = false) {
+    restart([&](size_t node) { fleet_.machine(node).disk().restore(disks_[node]); }, on_trust);
     fleet_.model() = model_;
+  }
+  void vouch_for_every_disk() {
+    restart([](size_t) {}, /*on_trust=*/true);
   }
 
  private:
-  void restart(absl::FunctionRef<void(size_t)> while_down) {
+  void restart(absl::FunctionRef<void(size_t)> while_down, bool on_trust = false) {
+    fleet_.stop_primary();  // It would tell the copies how far the log has come.
     for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) fleet_.crash(node);
     for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node) {
       while_down(node);
-      CHECK_OK(fleet_.start(node));
+      CHECK_OK(on_trust ? fleet_.start_on_trust(node) : fleet_.start(node));
     }
-    fleet_.fail_over();
+    fleet_.fail_over(on_trust ? 1s : 0s);  // A keeper takes a moment to notice the word.
   }
 
   SimulatedFleet& fleet_;
@@ -46,7 +50,7 @@ class CopyOfKeepers {
   std::vector<io::SimulatedDisk::Snapshot> disks_;
 };
 
-TEST(Histories, AStoreThatCannotHearTheKeepersIsUsedByNobodyAndStopsWhenItCan) {
+TEST(Histories, AStoreThatCannotHearTheKeepersIsUsedByNobodyAndStopsOnceItsPagesAreGivenUp) {
   with_fleet([](io::Simulation& simulation, SimulatedFleet& fleet) {
     const size_t store = fleet.add_store();
     ASSERT_TRUE(fleet.settle_on(4));
@@ -72,9 +76,47 @@ TEST(Histories, AStoreThatCannotHearTheKeepersIsUsedByNobodyAndStopsWhenItCan) {
     EXPECT_THAT(peers.ask(fleet.address(store), list).to_string(), HasSubstr("another history"));
 
     simulation.network().heal();
+    pass(20s);
+    ASSERT_OK(fleet.machine(store).halt_reason());
+    EXPECT_TRUE(fleet.node(store).store_figures().is_ahead_of_the_log);
+    EXPECT_FALSE(fleet.node(store).is_admitted());
+    EXPECT_OK(fleet.check_all_pages());
+
+    copy.vouch_for_every_disk();
     pass(5s);
     EXPECT_THAT(fleet.machine(store).halt_reason().to_string(), HasSubstr("another history"));
   });
+}
+
+TEST(Histories, AStoreThatHasReadLaterCommitsKeepsOldCopiesFromElectingAWriter) {
+  for (const bool has_restarted : {false, true}) {
+    with_fleet([&](io::Simulation& simulation, SimulatedFleet& fleet) {
+      const size_t store = fleet.add_store();
+      ASSERT_TRUE(fleet.settle_on(4));
+      pass(3s);
+      std::vector<io::SimulatedDisk::Snapshot> disks;
+      for (size_t node = 0; node < SimulatedFleet::keeper_count; ++node)
+        disks.push_back(fleet.machine(node).disk().snapshot());
+      ASSERT_OK(fleet.write(300));
+      pass(20s);
+      fleet.stop_primary();
+      for (size_t node = 0; node < disks.size(); ++node) fleet.crash(node);
+      if (has_restarted) {
+        fleet.crash(store);
+        ASSERT_OK(fleet.start(store));
+      }
+      for (size_t node = 0; node < disks.size(); ++node) {
+        fleet.machine(node).disk().restore(disks[node]);
+        ASSERT_OK(fleet.start(node));
+      }
+      pass(1s);
+      const auto writer = log::Writer::take_over(
+          simulation.environment(), {.cluster = fleet.options(0).cluster, .nodes = fleet.keepers()},
+          io::after(5s));
+      EXPECT_THAT(writer.status().to_string(), HasSubstr("the log has reached position"));
+      EXPECT_OK(fleet.machine(store).halt_reason());
+    });
+  }
 }
 
 TEST(Histories, AfterManyStartsAStoreOfAnotherStillStopsAndOneThatWasOnlyOffComesBack) {
@@ -88,7 +130,7 @@ TEST(Histories, AfterManyStartsAStoreOfAnotherStillStopsAndOneThatWasOnlyOffCome
     ASSERT_OK(fleet.write(10));
     pass(20s);
     fleet.crash(stranger);
-    copy.put_back();
+    copy.put_back(/*on_trust=*/true);
     ASSERT_OK(fleet.start(sleeper));
     pass(5s);
     ASSERT_OK(fleet.write(300));
@@ -295,6 +337,44 @@ TEST(Histories, ARestoreToATimeBeforeACopyWasPutBackHasWhatWasThereAtThatTime) {
         },
         BackupStory::archiving_to(source.archive));
   }
+}
+
+// The copy is taken while the keepers run, so what followed it is no timeline of its own.
+TEST(Histories, ARestoreDoesNotChooseBetweenATimelineAndTheRestOfItsParent) {
+  const RestoreSource source{"/monday", BackupStory::on_servers("/archive")};
+  BackupStory::tell(
+      [&](BackupStory& story) {
+        SimulatedFleet& fleet = story.fleet();
+        CopyOfKeepers copy(fleet);
+        story.write(100);
+        must(story.back_up_at_rest({.location = source.backup}));
+        story.write(100);
+        pass(2s);
+        copy.take_again_while_they_run();
+        story.write(100);
+        pass(2s);
+        const log::TimelinePoint earlier = fleet.writer().lineage().point_at(fleet.model().end());
+        copy.put_back();
+        ASSERT_OK(fleet.write(300));
+        pass(2s);
+        const log::TimelinePoint later = fleet.writer().lineage().point_at(fleet.model().end());
+
+        const auto through = [&](std::optional<log::TimelineId> timeline) {
+          return RestoreSource{
+              source.backup, source.archive, {.accepts_archive_end = true, .timeline = timeline}};
+        };
+        const std::string refusal = story.rebuild(through(std::nullopt)).status().to_string();
+        EXPECT_THAT(refusal, HasSubstr("continued twice"));
+        for (const log::TimelinePoint& end : {earlier, later})
+          EXPECT_THAT(refusal, HasSubstr(fmt::format("{:016x}", raw(end.timeline))));
+        EXPECT_EQ(must(story.rebuild(through(earlier.timeline))).position, earlier.position);
+        const BackupCheck check = must(
+            story.tool().run([&] { return check_backup(story.tool(), through(later.timeline), quietly); }));
+        EXPECT_GE(check.end_of_archive->position, later.position);
+        EXPECT_THAT(story.rebuild(through(log::TimelineId{1})).status().to_string(),
+                    HasSubstr("does not reach timeline"));
+      },
+      BackupStory::archiving_to(source.archive));
 }
 
 TEST(Histories, ABackupOfAnotherIsNoBaseHoweverOftenTheClusterIsStarted) {

@@ -174,8 +174,6 @@ Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
       .outcome(tie_break_by.value_or(deadline));
 }
 
-// A keeper can make up a position, so one that has the same keepers as we do is not heard. If it is honest,
-// it is left over from another history, and the others outvote it (AC5).
 std::vector<Recollection> recall_from_keepers(io::Environment& environment, ClusterId cluster,
                                               const std::vector<io::Address>& nodes,
                                               const Membership& members, io::Deadline deadline) {
@@ -186,12 +184,11 @@ std::vector<Recollection> recall_from_keepers(io::Environment& environment, Clus
     questions.spawn([&] {
       const Result<Ballot> ballot = survey(environment, cluster, node, deadline);
       if (!ballot.ok()) return;
-      const Membership& shown = ballot->membership;
-      const bool has_our_keepers = shown.voters == members.voters && shown.incoming == members.incoming &&
-                                   shown.retired == members.retired;
-      if (has_our_keepers || !check.is_proven(shown)) return;
-      all.push_back(
-          {.keepers = shown, .durable = ballot->durable_point(), .overrides = ballot->lineage.overrides()});
+      std::vector<Testimony> told = ballot->hearsay;
+      told.push_back({ballot->recollection()});
+      for (const Testimony& testimony : told) {
+        if (check.can_stop_a_writer(testimony, members)) all.push_back(testimony.known);
+      }
     });
   }
   questions.join();

@@ -38,8 +38,8 @@ Result<Poll> poll_keepers(io::Environment& environment, ClusterId cluster,
                           const std::vector<io::Address>& nodes, io::Deadline deadline,
                           KnownKeepers known = {}, std::optional<io::Deadline> tie_break_by = std::nullopt);
 
-// RL6. What these keepers know beyond `members`, as far as a writer has signed it. Those that are silent are
-// left out.
+// RL6. What these keepers know or have been told, as far as it could stop the writer of `members` (KK6). Those
+// that are silent are left out.
 std::vector<Recollection> recall_from_keepers(io::Environment& environment, ClusterId cluster,
                                               const std::vector<io::Address>& nodes,
                                               const Membership& members, io::Deadline deadline);

@@ -8,6 +8,7 @@
 #include "log/keeper/keeper.h"
 #include "storage/common/small_file.h"
 #include "storage/feed/archiving_feed.h"
+#include "storage/feed/log_witness.h"
 #include "storage/feed/relay.h"
 #include "storage/feed/remote_source.h"
 #include "storage/placement/store_id.h"
@@ -82,7 +83,18 @@ struct Node::Parts {
       return own.ok() ? others : own;
     };
     if (keeper) of_store.ask_log_for_room = [this] { keeper->on_pages_growing(); };
+    of_store.are_pages_given_up_by = [this](const io::Address& denier) {
+      return witness && witness->are_pages_given_up_by(denier);
+    };
     ASSIGN_OR_RETURN(store, PageStore::open(environment, of_store, source));
+    io::run_task(environment, store_worker, [&] {
+      witness = std::make_unique<LogWitness>(environment, options.cluster, options.directory,
+                                             source.provenance(), [this, &source, self = options.listen] {
+                                               log::Members keepers = source.keepers();
+                                               if (keeper) keepers.push_back(self);
+                                               return keepers;
+                                             });
+    });
     if (relay)
       relay->serve(
           *server,
@@ -134,6 +146,7 @@ struct Node::Parts {
   std::unique_ptr<ArchivingFeed> feed;
   std::unique_ptr<Relay> relay;
   std::unique_ptr<RemoteSource> remote;
+  std::unique_ptr<LogWitness> witness;  // Only the store's worker touches it.
   std::unique_ptr<PageStore> store;
   std::unique_ptr<io::ChannelServer> server;
   std::optional<io::TaskGroup> confirming_trust;

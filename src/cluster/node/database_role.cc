@@ -15,6 +15,7 @@
 #include "io/channel/channel_server.h"
 #include "io/one_time_flag.h"
 #include "io/tasks/signal.h"
+#include "log/testifier.h"
 #include "pgwire/server.h"
 #include "sql/activity/monitor.h"
 #include "txn/api/database_parts.h"
@@ -67,6 +68,13 @@ class DatabaseRole final : public Role {
                  watcher_, bookmark_, *callers_, std::move(read_port)),
         fitness_(environment, node.cluster, election_, standby_.placement()),
         guard_(environment, node.self, node.cluster, settings.simulated_processor_share),
+        testifier_(environment, node.cluster,
+                   {.keepers = [this] { return election_.storage_nodes(); },
+                    .testimony =
+                        [this] {
+                          return log::signed_testimony(watcher_.recollection(), node_.cluster,
+                                                       environment_.credentials().keyring);
+                        }}),
         tasks_(environment) {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
       serve_request(environment_, channel,
@@ -448,6 +456,7 @@ class DatabaseRole final : public Role {
   uint64_t logins_ = 0;
   io::Instant last_login_;
   HandoverGuard guard_;
+  log::Testifier testifier_;
   io::TaskGroup tasks_;
 };
 

@@ -122,6 +122,8 @@ class StorageRole final : public Role {
 }  // namespace
 
 std::string trouble_of_store(const storage::StoreFigures& store) {
+  if (store.is_ahead_of_the_log)
+    return "has pages with commits that the keepers' log lacks; see docs/guide/operating.md#two-logs";
   if (store.quarantined_pages != 0) {
     return fmt::format(
         "has quarantined page {}{}, since the log holds redo that does not apply; see `spillway "

@@ -164,19 +164,8 @@ Status Keeper::on_vote(Session& session, const Vote& vote) {
   // A mere question must not wait behind a save of the control file, since the disk may hang.
   if (vote.epoch != Epoch{}) RETURN_IF_ERROR(replica_->promise(vote));
   if (!replica_->acceptor().follows(replica_->acceptor().adopted())) feed_.note_writer({});
-  const Acceptor& acceptor = replica_->acceptor();
-  const AcceptorState& state = acceptor.state();
-  const Ballot ballot{make_report(vote.round),
-                      state.promised_to,
-                      acceptor.lease_remaining(io::now()),
-                      acceptor.has_writer(io::now()),
-                      state.history,
-                      state.membership,
-                      state.lineage,
-                      acceptor.vouches(),
-                      replica_->time(),
-                      acceptor.is_trusted(),
-                      replica_->told_durable()};
+  Ballot ballot = make_ballot(vote.round);
+  ballot.hearsay = hearsay_.beyond(ballot);
   return send(session.channel, ballot, io::after(timing_.silence));
 }
 
@@ -218,12 +207,29 @@ Status Keeper::on_append(Session& session, const Append& append, Bytes attachmen
 
 void Keeper::serve_peer(io::Channel& channel) {
   Status status;
-  while (status.ok()) status = answer_next_fetch(channel);
+  while (status.ok()) status = answer_peer(channel);
   if (status.is(Code::invalid_argument)) refuse(channel, status);
 }
 
-Status Keeper::answer_next_fetch(io::Channel& channel) {
-  ASSIGN_OR_RETURN(const Fetch request, receive<Fetch>(channel, io::after(8 * timing_.silence)));
+Status Keeper::on_testimony(io::Channel& channel, const io::Message& message) {
+  if (!channel.require(io::Right::write_log).ok())
+    RETURN_IF_ERROR(channel.require(io::Right::report_as_store));
+  if (message.payload.size() > Hearsay::max_testimony_bytes)
+    return error(Code::invalid_argument, "a testimony cannot have {} bytes", message.payload.size());
+  ASSIGN_OR_RETURN(Testimony testimony, decode_message<Testimony>(message));
+  RETURN_IF_ERROR(io::check_epoch_ceiling(testimony.known.keepers.epoch));
+  const Ballot own = make_ballot(Round{});
+  hearsay_.note(std::move(testimony), own);
+  Testimony answer{own.recollection()};
+  answer.known.has_committed = own.history.tip_at(own.report.durable).epoch == own.membership.epoch &&
+                               answer.known.durable.timeline == own.lineage.current();
+  return send(channel, answer, io::after(timing_.silence));
+}
+
+Status Keeper::answer_peer(io::Channel& channel) {
+  ASSIGN_OR_RETURN(const io::Message message, channel.receive(io::after(8 * timing_.silence)));
+  if (message.type == io::type_of(Testimony::kind)) return on_testimony(channel, message);
+  ASSIGN_OR_RETURN(const Fetch request, expect<Fetch>(message));
   if (request.from >= request.until) return error(Code::invalid_argument, "a fetch of no log");
   const bool was_admitted = replica_->acceptor().standing() == Standing::admitted;
   Fetched fetched = answer_fetch(*replica_, request);
@@ -271,6 +277,22 @@ Report Keeper::make_report(Round round) const {
   CHECK(report.durable <= report.synced && report.synced <= report.received);  // D1.
   housekeeper_.describe_room(report);
   return report;
+}
+
+Ballot Keeper::make_ballot(Round round) const {
+  const Acceptor& acceptor = replica_->acceptor();
+  const AcceptorState& state = acceptor.state();
+  return {make_report(round),
+          state.promised_to,
+          acceptor.lease_remaining(io::now()),
+          acceptor.has_writer(io::now()),
+          state.history,
+          state.membership,
+          state.lineage,
+          acceptor.vouches(),
+          replica_->time(),
+          acceptor.is_trusted(),
+          replica_->told_durable()};
 }
 
 void Keeper::send_reports() {

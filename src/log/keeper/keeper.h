@@ -20,6 +20,7 @@
 #include "log/keeper/mender.h"
 #include "log/keeper/options.h"
 #include "log/keeper/replica.h"
+#include "log/protocol/hearsay.h"
 
 namespace spillway::log {
 
@@ -67,11 +68,13 @@ class Keeper {
   Status on_elected(Session& session, const Elected& elected);
   Status on_append(Session& session, const Append& append, Bytes attachment);
   void serve_peer(io::Channel& channel);
-  Status answer_next_fetch(io::Channel& channel);
+  Status answer_peer(io::Channel& channel);
+  Status on_testimony(io::Channel& channel, const io::Message& message);
   void refuse(io::Channel& channel, const Status& reason);
 
   void sync_continually();
   Report make_report(Round round) const;
+  Ballot make_ballot(Round round) const;
   void send_reports();
 
   const Timing timing_;
@@ -82,6 +85,7 @@ class Keeper {
   Housekeeper housekeeper_;
   Mender mender_;
   std::vector<Session*> sessions_;
+  Hearsay hearsay_;
 
   std::atomic<Epoch> epoch_{};
   std::atomic<Lsn> synced_{};

@@ -192,6 +192,18 @@ bool Election::is_rival_ahead() const {
   return membership_.majority(hears_a_rival) || std::ranges::any_of(membership_.voters, follows_a_rival);
 }
 
+std::vector<Testimony> Election::hearsay() const {
+  std::vector<Testimony> all;
+  const Ballot* const best = best_ballot();
+  for (const auto& [node, received] : ballots_) {
+    if (best == nullptr || is_stranger(received.ballot)) continue;
+    for (const Testimony& testimony : received.ballot.hearsay) {
+      if (testimony.known.concerns(membership_, best->lineage)) all.push_back(testimony);
+    }
+  }
+  return all;
+}
+
 std::vector<Recollection> Election::evidence() const {
   std::vector<Recollection> all = recollections_;
   all.push_back({.keepers = membership_});
@@ -200,6 +212,7 @@ std::vector<Recollection> Election::evidence() const {
     if (!is_stranger(ballot))
       all.push_back({ballot.membership, ballot.lineage.point_at(ballot.told_durable)});
   }
+  for (const Testimony& testimony : hearsay()) all.push_back(testimony.known);
   return all;
 }
 
@@ -243,6 +256,10 @@ std::string Election::find_fork() const {
   if (best == nullptr || has_had_no_writer(membership_)) return {};
   for (const Recollection& known : whole_recollections_) {
     if (std::string proof = known.find_fork(membership_, best->lineage); !proof.empty()) return proof;
+  }
+  for (const Testimony& testimony : hearsay()) {
+    std::string proof = testimony.known.find_fork(membership_, best->lineage);
+    if (!proof.empty() && check_.can_stop_a_writer(testimony, membership_)) return proof;
   }
   return {};
 }

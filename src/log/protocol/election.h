@@ -93,8 +93,10 @@ class Election {
   // Of those that count, the one with the greatest tip. Null if none does.
   const Ballot* best_ballot() const;
   TimelineId next_timeline() const;
-  // The recollections, and what the keepers know of log that they do not hold (RL4, RL5).
+  // The recollections, and what the keepers know of log that they do not hold (RL4, RL5, RL7).
   std::vector<Recollection> evidence() const;
+  // What the voters pass on, unless the latest of their logs shows that it has been dealt with.
+  std::vector<Testimony> hearsay() const;
   void ask_for_promises();
   void decide();
   bool is_vouched_for() const;

@@ -5,6 +5,7 @@
 
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "base/codec.h"
 #include "log/protocol/messages.h"
@@ -35,6 +36,11 @@ void read(Decoder& in, io::Duration& value);
 void read(Decoder& in, Epoch& value);
 void read(Decoder& in, Lsn& value);
 
+template <typename T>
+void write(Encoder& out, const std::vector<T>& values);
+template <typename T>
+void read(Decoder& in, std::vector<T>& values);
+
 template <Scalar T>
 void write(Encoder& out, const T& value) {
   out.put(value);
@@ -56,6 +62,18 @@ void write(Encoder& out, const T& value) {
 template <Composite T>
 void read(Decoder& in, T& value) {
   std::apply([&](auto&... field) { (read(in, field), ...); }, T::fields(value));
+}
+
+template <typename T>
+void write(Encoder& out, const std::vector<T>& values) {
+  out.put(static_cast<uint32_t>(values.size()));
+  for (const T& value : values) write(out, value);
+}
+
+template <typename T>
+void read(Decoder& in, std::vector<T>& values) {
+  values.clear();
+  for (auto left = in.get<uint32_t>(); left > 0 && in.ok(); --left) read(in, values.emplace_back());
 }
 
 }  // namespace encoding

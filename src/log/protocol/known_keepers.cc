@@ -15,6 +15,13 @@ std::string text_to_sign(Membership membership, ClusterId cluster) {
   return text;
 }
 
+std::string text_to_sign(const Recollection& known, ClusterId cluster) {
+  std::string text = "spillway recollection";
+  Encoder out(text);
+  encoding::write(out.put(cluster), known);
+  return text;
+}
+
 size_t count_among(const Members& nodes, const Members& known) {
   return std::ranges::count_if(nodes, [&](const io::Address& node) { return includes(known, node); });
 }
@@ -23,6 +30,25 @@ size_t count_among(const Members& nodes, const Members& known) {
 
 void sign(Membership& membership, ClusterId cluster, const std::optional<io::Keyring>& keyring) {
   membership.signature = keyring ? keyring->sign(text_to_sign(membership, cluster)) : "";
+}
+
+// Without a secret, the signature only says which kind of node has spoken.
+Testimony signed_testimony(Recollection known, ClusterId cluster, const std::optional<io::Keyring>& keyring) {
+  std::string signature = keyring ? keyring->sign(text_to_sign(known, cluster)) : "database";
+  return {std::move(known), std::move(signature)};
+}
+
+// An honest storage node that has our keepers and another log is left over from another history, and the
+// others outvote it (AC5).
+bool MembershipCheck::can_stop_a_writer(const Testimony& testimony, const Membership& members) const {
+  if (!testimony.signature.empty()) {
+    return !keyring_ || keyring_->is_signed_by(io::Principal::database,
+                                               text_to_sign(testimony.known, cluster_), testimony.signature);
+  }
+  const Membership& shown = testimony.known.keepers;
+  const bool has_our_keepers = shown.voters == members.voters && shown.incoming == members.incoming &&
+                               shown.retired == members.retired;
+  return !shown.voters.empty() && !has_our_keepers && is_proven(shown);
 }
 
 bool MembershipCheck::is_signed(const Membership& shown) const {

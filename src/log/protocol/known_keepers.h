@@ -10,6 +10,8 @@
 //        there are.
 //   KK5. One that knows only how many there are believes no membership with fewer. It believes one without a
 //        signature once a majority of that number have shown it, at addresses that it had beforehand.
+//   KK6. A storage node can make up a position, or say that a witness has named it. So its word stops a writer
+//        only with a signed membership that has other keepers. A database node signs all that it says.
 #pragma once
 
 #include <map>
@@ -20,6 +22,7 @@
 #include "io/keyring.h"
 #include "log/protocol/lineage.h"
 #include "log/protocol/membership_record.h"
+#include "log/protocol/messages.h"
 
 namespace spillway::log {
 
@@ -36,6 +39,8 @@ struct KnownKeepers {
 };
 
 void sign(Membership& membership, ClusterId cluster, const std::optional<io::Keyring>& keyring);
+// KK6.
+Testimony signed_testimony(Recollection known, ClusterId cluster, const std::optional<io::Keyring>& keyring);
 
 class MembershipCheck {
  public:
@@ -49,6 +54,8 @@ class MembershipCheck {
   Result<Membership> believe(const io::Address& node, Membership shown);
   // Whether no keeper can have made it up. Without a secret, nobody is suspected of that.
   bool is_proven(const Membership& shown) const { return !keyring_ || is_signed(shown); }
+  // KK6. Whether it may show the log of `members` to be a fork.
+  bool can_stop_a_writer(const Testimony& testimony, const Membership& members) const;
   // KK3.
   bool needs_everyone(const Membership& believed) const {
     return believed.epoch == Epoch{} && !are_familiar(believed.voters);

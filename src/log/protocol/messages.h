@@ -5,12 +5,14 @@
 #include <cstdint>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "base/ids.h"
 #include "io/tasks/clock.h"
 #include "log/protocol/epoch_history.h"
 #include "log/protocol/lineage.h"
 #include "log/protocol/membership.h"
+#include "log/protocol/recollection.h"
 #include "page/tick.h"
 
 namespace spillway::log {
@@ -35,7 +37,8 @@ enum class MessageKind : uint16_t {
   fetch,
   fetched,
   echo,
-  skip
+  skip,
+  testimony
 };
 
 // How far a keeper's word can be trusted.
@@ -104,6 +107,17 @@ struct Vote {
   bool operator==(const Vote&) const = default;
 };
 
+// Any node to keeper: what I remember of the log (RL7). The keeper answers with what it knows itself.
+struct Testimony {
+  static constexpr MessageKind kind = MessageKind::testimony;
+
+  Recollection known;
+  std::string signature;  // A database node's, of all that it knows. Empty from a storage node.
+
+  static auto fields(auto& m) { return std::tie(m.known, m.signature); }
+  bool operator==(const Testimony&) const = default;
+};
+
 // The answer to a Vote, given once the promise is on disk.
 struct Ballot {
   static constexpr MessageKind kind = MessageKind::ballot;
@@ -115,13 +129,17 @@ struct Ballot {
   EpochHistory history;
   Membership membership;
   Lineage lineage;
-  bool vouches = false;     // That it has forgotten nothing of its timeline (LI1).
-  page::ClusterTime time;   // Of the latest tick that it has held.
-  bool is_trusted = false;  // The operator has given the word for its disk, even if that is empty.
-  Lsn told_durable{};       // By the writer that it follows. Its own log may end before (RL5).
+  bool vouches = false;            // That it has forgotten nothing of its timeline (LI1).
+  page::ClusterTime time;          // Of the latest tick that it has held.
+  bool is_trusted = false;         // The operator has given the word for its disk, even if that is empty.
+  Lsn told_durable{};              // By the writer that it follows. Its own log may end before (RL5).
+  std::vector<Testimony> hearsay;  // What witnesses have told it, as far as it lacks that (RL7).
 
   LogTip tip() const { return history.tip_at(report.synced); }
   TimelinePoint durable_point() const { return lineage.point_at(report.durable); }
+  Recollection recollection() const {
+    return {.keepers = membership, .durable = durable_point(), .overrides = lineage.overrides()};
+  }
   // A point on a timeline that it has forgotten was not abandoned.
   bool holds(const TimelinePoint& point) const {
     return point.position <= report.synced &&
@@ -129,7 +147,7 @@ struct Ballot {
   }
   static auto fields(auto& m) {
     return std::tie(m.report, m.promised_to, m.lease_remaining, m.has_writer, m.history, m.membership,
-                    m.lineage, m.vouches, m.time, m.is_trusted, m.told_durable);
+                    m.lineage, m.vouches, m.time, m.is_trusted, m.told_durable, m.hearsay);
   }
 };
 

@@ -78,17 +78,28 @@ std::string Recollection::find_what_they_lack(const Membership& shown,
   return {};
 }
 
+bool Recollection::is_overridden_by(std::span<const TimelineId> its_overrides) const {
+  return !its_overrides.empty() && std::ranges::count(overrides, its_overrides.back()) == 0;
+}
+
+bool Recollection::is_of_history(const Membership& members, TimelineId history) const {
+  return (durable.history != TimelineId{} && durable.history == history) ||
+         share_a_directory(keepers, members);
+}
+
+bool Recollection::concerns(const Membership& members, const Lineage& lineage) const {
+  // If the log of keepers that this one has retired has parted from it, that is the fork.
+  return !is_overridden_by(lineage.overrides()) && !has_a_voter_among(keepers, members.retired) &&
+         is_of_history(members, lineage.history);
+}
+
 std::string Recollection::find_fork(const Membership& members, const Lineage& lineage) const {
-  const std::vector<TimelineId> own = lineage.overrides();
-  if (!own.empty() && std::ranges::count(overrides, own.back()) == 0) return {};
+  if (is_overridden_by(lineage.overrides())) return {};
   if (has_a_voter_among(members, retired_for_good(keepers)))
     return fmt::format("the log has moved to {}", fmt::join(keepers.voting_members(), ", "));
-  // If that log has parted from this one, it is the fork.
-  if (has_a_voter_among(keepers, members.retired)) return {};
-  const bool is_this_history = (durable.history != TimelineId{} && durable.history == lineage.history) ||
-                               share_a_directory(keepers, members);
   // A point on a timeline that has been forgotten was not abandoned.
-  if (!is_this_history || durable.position <= lineage.timelines.front().start || lineage.includes(durable))
+  if (!concerns(members, lineage) || durable.position <= lineage.timelines.front().start ||
+      lineage.includes(durable))
     return {};
   return fmt::format("the log has reached position {} at {}", durable.position,
                      fmt::join(keepers.voting_members(), ", "));

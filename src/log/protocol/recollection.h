@@ -11,10 +11,13 @@
 //   RL6. One that is heard too late to forbid an election counts all the same. Nobody leads on a log that it
 //        shows to be a fork, and nobody overwrites it with that log's membership. No epoch excuses a fork,
 //        since former keepers count their own. Only an override that the recollection lacks does (LI6).
+//   RL7. A witness does not wait to be asked, since a candidate on an old disk may never have heard of it. It
+//        tells the keepers that it knows, and those pass on in their ballots whatever they lack themselves.
 #pragma once
 
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "log/protocol/lineage.h"
@@ -39,7 +42,14 @@ struct Recollection {
   std::string find_what_they_lack(const Membership& shown, std::span<const Ballot* const> ballots) const;
   // RL6. For people: what shows that the log of these keepers went on from an old copy. Empty if nothing does.
   std::string find_fork(const Membership& members, const Lineage& lineage) const;
+  // False if that log has given this up on purpose, has replaced its keepers since, or is another database's.
+  bool concerns(const Membership& members, const Lineage& lineage) const;
+  // Whether that log has an override that this lacks.
+  bool is_overridden_by(std::span<const TimelineId> its_overrides) const;
+  // False if that log was created or restored anew.
+  bool is_of_history(const Membership& members, TimelineId history) const;
 
+  static auto fields(auto& r) { return std::tie(r.keepers, r.durable, r.has_committed, r.overrides); }
   bool operator==(const Recollection&) const = default;
 };
 

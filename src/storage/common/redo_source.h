@@ -50,6 +50,8 @@ class RedoSource {
   // placement. Fails as not_found if that redo is gone, and as a conflict if the log is of another
   // history. Any other failure passes.
   virtual Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) = 0;
+  // After a conflict: the keeper whose log lacks these pages. None if it is the one on this node.
+  virtual std::optional<io::Address> denier() const { return std::nullopt; }
   // Where to go on from, after not_found.
   virtual Lsn oldest() const = 0;
   // How far the log has come, by the word of nodes that would know. Any failure passes.

@@ -48,6 +48,10 @@ struct StoreOptions {
   std::function<Status()> check_node_files;
   // Called on any thread when the store wants more of the disk that it shares with a keeper.
   std::function<void()> ask_log_for_room;
+  // Whether the log of that keeper has given up this store's pages on purpose. Called on the store's worker.
+  std::function<bool(const io::Address& keeper)> are_pages_given_up_by = [](const io::Address&) {
+    return true;
+  };
 };
 
 }  // namespace spillway::storage

@@ -67,7 +67,7 @@ Status Relay::follow_keeper() {
   if (status.ok()) {
     provenance().follow(std::move(lineage));
   } else if (complaints_.allows()) {
-    spdlog::warn("{}; if that stays so once there is a primary, empty this node", status.message());
+    spdlog::warn("{}; if that stays so, see docs/guide/operating.md#two-logs", status.message());
   }
   return status;
 }

@@ -45,15 +45,21 @@ void RemoteSource::report(const StoreReport& report, const SharedPlacement& plac
 Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline) {
   const std::vector<io::Address> addresses = reporter_.responsive_keepers();
   Lsn restart_at = max_lsn;
+  Status denial;
   if (io::now() >= turn_ends_at_) review_keeper(from, addresses);
   for (size_t tried = 0; tried < addresses.size(); ++tried, ++turn_) {
-    Result<RedoReply> reply = fetch(addresses[turn_ % addresses.size()], {from, wanted});
+    const io::Address& keeper = addresses[turn_ % addresses.size()];
+    Result<RedoReply> reply = fetch(keeper, {from, wanted});
     if (reply.ok()) {
       Status checked = check_history(*reply);
-      if (checked.is(Code::conflict)) return checked;
+      if (checked.is(Code::conflict)) {
+        denial = checked;
+        denier_ = keeper;
+      }
       if (checked.ok() && reply->is_led) {
         provenance().advance_to(from);  // A backup begins in mid-log.
         led_at_ = io::now();
+        has_been_led_ = true;
       }
       if (!checked.ok()) reply = checked;
     }
@@ -70,6 +76,7 @@ Status RemoteSource::read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io
       restart_at = std::min(restart_at, std::max(reply->oldest, reply->checkpoint));
     }
   }
+  if (!denial.ok() && (!has_been_led_ || lacks_a_led_keeper())) return denial;  // G6.
   if (restart_at == max_lsn) return error(Code::unavailable, "no keeper has redo after {} yet", from);
   oldest_ = restart_at;
   return error(Code::not_found, "the log at {} is freed", from);

@@ -8,6 +8,8 @@
 //   G4. It leaves a keeper that has nothing for it, or with which it has not gained on the log for a second.
 //   G5. It has a stream from one keeper at most. A reply that had waited in another might be from before a
 //       timeline that these pages have entered since, and would then deny their history.
+//   G6. A keeper whose log lacks these pages is passed over while another that has a primary continues them.
+//       It may be a former keeper on an old disk.
 #pragma once
 
 #include <map>
@@ -22,6 +24,7 @@ class RemoteSource final : public RedoSource {
   RemoteSource(io::Environment& environment, StoreOptions options, std::vector<io::Address> keepers);
 
   Status read(Lsn from, const ShardSet& wanted, RedoBatch& batch, io::Deadline deadline) override;
+  std::optional<io::Address> denier() const override { return denier_; }
   Lsn oldest() const override { return oldest_; }
   Result<Lsn> find_end() override;
   bool is_cut_off() const override;
@@ -51,6 +54,8 @@ class RemoteSource final : public RedoSource {
   Lsn goal_{};
   uint64_t lag_bytes_ = 0;
   io::Instant led_at_ = io::now();  // When a keeper that has a primary last answered.
+  bool has_been_led_ = false;
+  std::optional<io::Address> denier_;
   Lsn oldest_{};
   Reporter reporter_;
 };

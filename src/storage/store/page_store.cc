@@ -1,8 +1,11 @@
 #include "storage/store/page_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cmath>
 #include <mutex>
 
+#include "io/log_throttle.h"
 #include "io/tasks/run_task.h"
 #include "storage/repair/scrubber.h"
 
@@ -12,6 +15,10 @@ namespace {
 constexpr io::Duration figures_interval = std::chrono::milliseconds(250);
 // Whoever has started the node is waiting.
 constexpr io::Duration interval_while_catching_up = std::chrono::milliseconds(20);
+
+constexpr io::Duration time_between_complaints = std::chrono::minutes(1);
+// Longer than it takes to ask all keepers again, even if some are silent.
+constexpr io::Duration memory_of_a_dispute = std::chrono::seconds(5);
 
 // The flusher is at full speed well before this share of the log's limit, and the keepers give up at 7/8.
 constexpr uint64_t overdue_lag_percent = 75;
@@ -97,14 +104,7 @@ void PageStore::start(RedoSource& source) {
     if (!allowed.ok()) environment_.halt(allowed);  // L5.
   };
   checkpointer_.send_report();
-  tasks_.spawn([this] {
-    const Status followed = follower_.follow_log();
-    if (followed.ok()) return;
-    environment_.halt(error(Code::invalid_argument,
-                            "{}. Restore this node from the same backup as the keepers, to the same time and "
-                            "with the same --stores and --zones. Or empty it, if the others have its pages",
-                            followed.message()));
-  });
+  tasks_.spawn([this, &source] { follow_log(source); });
   tasks_.spawn([this] { follower_.condense_hot_pages(); });
   tasks_.spawn([this] { flusher_.run(); });
   tasks_.spawn([this] { flusher_.give_back_space(); });
@@ -123,6 +123,27 @@ void PageStore::start(RedoSource& source) {
   tasks_.spawn([this] { outlive_earlier_promises(); });
   tasks_.spawn([this] { keep_figures_fresh(); });
   tasks_.spawn([this, &source] { follow_log_limit(source); });
+}
+
+// Pages that a log lacks may be the only true ones that are left, beside a primary on old disks (R23).
+void PageStore::follow_log(const RedoSource& source) {
+  io::LogThrottle complaints(time_between_complaints);
+  for (Status followed = follower_.follow_log(); !followed.ok(); followed = follower_.follow_log()) {
+    if (options_.are_pages_given_up_by(source.denier().value_or(options_.self.address))) {
+      return environment_.halt(
+          error(Code::invalid_argument,
+                "{}. Restore this node from the same backup as the keepers, to the same time and "
+                "with the same --stores and --zones. Or empty it, if the others have its pages",
+                followed.message()));
+    }
+    disputed_until_ = io::after(memory_of_a_dispute);
+    if (complaints.allows()) {
+      spdlog::error(
+          "{}. They may have commits that it lacks, so keep them; see docs/guide/operating.md#two-logs",
+          followed.message());
+    }
+    if (!io::sleep_for(figures_interval).ok()) return;
+  }
 }
 
 void PageStore::serve(io::ChannelServer& server) {
@@ -181,12 +202,14 @@ void PageStore::report_stalls() {
 
 StoreFigures PageStore::take_figures() const {
   const Lsn checkpoint = checkpointer_.last_report().replay_from;
+  const bool is_disputed = io::now() < disputed_until_;
   StoreFigures figures{
-      .has_caught_up = !is_cut_off_ && checkpoint >= table_->target().value_or(max_lsn),
+      .has_caught_up = !is_cut_off_ && !is_disputed && checkpoint >= table_->target().value_or(max_lsn),
       .is_cut_off = is_cut_off_,
       .cannot_write = cannot_write(),
       .is_checkpoint_overdue =
           table_->applied() - checkpoint > options_.log_limit_bytes / 100 * overdue_lag_percent,
+      .is_ahead_of_the_log = is_disputed,
       .has_damaged_manifest = !checkpointer_.has_whole_manifests(),
       .has_lost_its_file = file_->has_lost_its_name(),
       .applied = table_->applied(),

@@ -46,6 +46,7 @@ class PageStore {
   static Result<std::unique_ptr<PageStore>> open_here(io::Environment& environment,
                                                       const StoreOptions& options, RedoSource& source);
   void start(RedoSource& source);
+  void follow_log(const RedoSource& source);
   void learn_end_of_log(RedoSource& source);
   void learn_end_after_each_outage(RedoSource& source);
   void outlive_earlier_promises();
@@ -68,6 +69,7 @@ class PageStore {
   ExtentCopier copier_;
   PageService service_;
 
+  io::Instant disputed_until_ = io::Instant::min();
   bool is_cut_off_ = false;  // From the keepers, and has not learnt since how far the log has come.
 
   mutable Latch figures_latch_;

@@ -13,6 +13,7 @@ struct StoreFigures {
   bool is_cut_off = false;             // From the keepers, so the log may have gone on without it.
   bool cannot_write = false;           // Its flushes or checkpoints fail or hang.
   bool is_checkpoint_overdue = false;  // The log may soon be freed beyond it.
+  bool is_ahead_of_the_log = false;    // It has commits that the keepers with a primary lack.
   bool has_damaged_manifest = false;
   bool has_lost_its_file = false;  // That of the pages was removed or replaced while it was open.
   Lsn applied{};

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/one_time_flag.h"
+
 namespace spillway::storage {
 
 using namespace std::chrono_literals;
@@ -70,6 +72,15 @@ Status SimulatedFleet::start(size_t node) {
   ASSIGN_OR_RETURN(member.node,
                    member.machine->run([&] { return Node::start(*member.machine, member.options); }));
   return {};
+}
+
+Status SimulatedFleet::start_on_trust(size_t node) {
+  options(node).trust_disk = true;
+  const Status started = start(node);
+  options(node).trust_disk = false;
+  RETURN_IF_ERROR(started);
+  return machine(node).run(
+      [&] { return machine(node).disk().remove(io::confirmation_path(node_directory, trust_flag)); });
 }
 
 void SimulatedFleet::stop(size_t node) {

@@ -34,11 +34,13 @@ class SimulatedFleet {
   // Starts a node with a keeper and an empty directory, which is no member yet.
   size_t add_keeper();
   Status start(size_t node);
+  // With the operator's word for its disk.
+  Status start_on_trust(size_t node);
+  void stop_primary();
   void stop(size_t node);
   void crash(size_t node);
   // Crashes the primary once its log is durable, and starts another after the `vacancy`.
   void fail_over(io::Duration vacancy = {});
-  void stop_primary();
 
   // Changes random pages, at some 2,000 groups a second, and waits for that to be durable.
   Status write(size_t groups);
