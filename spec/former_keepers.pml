@@ -7,7 +7,10 @@
  * remembers may be any that there ever was, unless IS_REMEMBERED. The model asserts that if the answers are a
  * proof, and that membership does not forbid the election, one of the keepers holds every commit.
  *
- * If nobody who knows better is heard, former keepers do elect a writer. The model asserts that this writer stops
+ * With any number of old copies, the keepers elect nobody unless etcd names them. It may be silent or wiped, and
+ * a database node may remember any membership that there ever was. A sound etcd always names the present keepers.
+ *
+ * On the operator's word, former keepers do elect a writer. The model asserts that this writer stops
  * as soon as it hears a keeper that has every commit, or as a rule a sound etcd, and that no such late evidence,
  * however old or new, stops a writer that has every commit.
  *
@@ -59,6 +62,13 @@
 #ifndef FORBIDDEN
 #define FORBIDDEN (record > view && (HAS_MOVED || AWAITS_NEWCOMER))
 #endif
+/* EL12. Record 0 is that of an etcd that is silent, or has been wiped. */
+#ifndef NAMES_THEM
+#define NAMES_THEM(entry) (VOTERS(stage_at[entry]) == VOTERS(stage_at[view]) || INCOMING(stage_at[entry]) == VOTERS(stage_at[view]) || VOTERS(stage_at[entry]) == INCOMING(stage_at[view]))
+#endif
+#ifndef CONFIRMED
+#define CONFIRMED (record > 0 && NAMES_THEM(record))
+#endif
 #ifndef IS_RECORDED_FIRST
 #define IS_RECORDED_FIRST (STAGE % 2 == 1)
 #endif
@@ -87,7 +97,7 @@ byte oldest_record = 1;   /* A sound etcd has this membership, or a later one. *
 
 byte oldest_point = 1;    /* With it, this durable position or a later one. */
 
-hidden byte heard, view, record, each, holders;
+hidden byte heard, view, record, witness, each, holders;
 
 #define STAGE stage_at[end]
 #define MAY_FAIL(k) (QUORUM(STAGE, ~(faulty | ONLY(k))) && QUORUM(stage_at[committed], ~(faulty | ONLY(k))))
@@ -163,6 +173,9 @@ inline hold_every_election() {
        };
        if
        :: EVERYONE(stage_at[view]) && OWN_IDS ->
+          for (witness : 1 .. end) {
+            for (record : 0 .. end) { assert(record > 0 && record < oldest_record || !CONFIRMED || FORBIDDEN) }
+          };
           /* The next joint step proves nothing, since it may never have been sent. The newcomer knows. */
           for (record : oldest_record .. end) {
             assert(STOPS(record, oldest_point) || oldest_record == view + 1 && stage_at[oldest_record] % 2 == 1)
@@ -174,6 +187,7 @@ inline hold_every_election() {
     :: view >= committed ->
        /* Nor are keepers that hold every commit ever taken for former ones. */
        for (record : view .. end) { assert(!HAS_MOVED) };
+       for (record : oldest_record .. end) { assert(CONFIRMED) };
        for (record : 1 .. end) { assert(!STOPS(record, committed)) }
     :: else
     fi

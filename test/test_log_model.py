@@ -57,6 +57,10 @@ BROKEN_RULES = {
     "a joint step before its record": ("three old copies beside a sound record", "IS_RECORDED_FIRST=false"),
     "a recorded newcomer is not waited for": ("three old copies beside a sound record", "AWAITS_NEWCOMER=false"),
     "any newer record calls the keepers former ones": ("three old copies beside a sound record", "HAS_MOVED=(record>view)"),
+    "a silent or wiped etcd confirms": ("three old copies beside a sound record", "CONFIRMED=(record==0||NAMES_THEM(record))"),
+    "a stale witness confirms": ("three old copies beside a sound record", "CONFIRMED=(NAMES_THEM((record>0->record:witness)))"),
+    "only a record of the same step confirms": (
+        "three old copies beside a sound record", "NAMES_THEM(entry)=(stage_at[entry]==stage_at[view])"),
     "late evidence stops nobody": ("three old copies beside a sound record", "STOPS(entry,point)=false"),
     "late evidence has no position": ("three old copies beside a sound record", "LACKS_POINT(point)=false"),
     "a retirement counts before it is committed": (

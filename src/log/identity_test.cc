@@ -1,6 +1,7 @@
 // A keeper is its id, and the record says who the keepers are (MB4, MB5, MR1, MR2).
 #include <gmock/gmock.h>
 
+#include "log/testifier.h"
 #include "log/testing/keeper_story.h"
 #include "log/vacancy.h"
 #include "log/wire.h"
@@ -181,8 +182,9 @@ TEST_F(Identity, NorDoesItCountOneThatHasTheOperatorsWord) {
 // Keepers 0, 1 and 2 become 0, 3 and 4. Then the first three run on old copies, and all others are silent.
 class LateEvidence : public Identity {
  protected:
-  static SimulatedPrimary& elect_former_keepers(SimulatedKeepers& keepers, bool has_word) {
+  static void start_former_keepers(SimulatedKeepers& keepers, size_t trusted) {
     SimulatedPrimary& first = keepers.elect();
+    CHECK_OK(first.commit(std::string(2000, 'x')));
     pass(1s);
     const std::array copies{keepers.back_up(0), keepers.back_up(1), keepers.back_up(2)};
     for (const size_t leaving : {2, 1}) CHECK_OK(replace(keepers, first, leaving, start_newcomer(keepers)));
@@ -192,18 +194,102 @@ class LateEvidence : public Identity {
     keepers.record().is_down = true;
     for (const size_t node : {3, 4}) keepers.crash(node);
     for (const size_t node : {0, 1, 2}) {
-      keepers.node(node).trust_disk = has_word;
+      keepers.node(node).trust_disk = node < trusted;
       restart_on(keepers, node, copies[node]);
     }
     pass(1s);
+  }
+
+  // The operator has wrongly vouched for two of them, or for all.
+  static SimulatedPrimary& elect_former_keepers(SimulatedKeepers& keepers, bool has_word_for_all) {
+    start_former_keepers(keepers, has_word_for_all ? 3 : 2);
     return keepers.elect();
   }
+
+  void tell(SimulatedKeepers& keepers, const Testimony& testimony) {
+    Testifier testifier(environment(), keepers.cluster,
+                        {.keepers = [&] { return Members{keepers.node(0).address}; },
+                         .testimony = [&] { return testimony; }});
+    pass(1s);
+  }
 };
+
+// EL12.
+TEST_F(LateEvidence, IsNotNeededUnlessTheOperatorErrs) {
+  for (const bool is_wiped : {false, true}) {
+    run([&](SimulatedKeepers& keepers) {
+      start_former_keepers(keepers, /*trusted=*/1);
+      if (is_wiped) keepers.record() = {};
+      EXPECT_THAT(keepers.add_primary().take_over(20s).to_string(),
+                  testing::HasSubstr(is_wiped ? "etcd has no record" : "etcd does not answer"));
+    });
+  }
+}
+
+// RL7. Nobody here knows the witness's address, and it has fallen silent again.
+TEST_F(LateEvidence, ReachesAWriterAndALaterCandidateThroughAKeeper) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = elect_former_keepers(keepers, /*has_word_for_all=*/false);
+    Writer& writer = primary.writer();
+    tell(keepers, {keepers.record().entry.recollection()});
+    const std::vector<Recollection> known = recall_from_keepers(
+        environment(), keepers.cluster, {keepers.node(0).address}, writer.membership(), io::after(1s));
+    ASSERT_EQ(known.size(), 1U);
+    EXPECT_THAT(known[0].find_fork(writer.membership(), writer.lineage()),
+                testing::HasSubstr("has moved to"));
+
+    primary.crash();
+    keepers.crash(1);
+    EXPECT_THAT(keepers.add_primary().take_over(5s).to_string(), testing::HasSubstr("have gone on without"));
+  });
+}
+
+// KK6.
+TEST_F(LateEvidence, OfAStorageNodeThatNamesNoOtherKeepersStopsNobody) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    Writer& writer = primary.writer();
+    const Recollection made_up{writer.membership(), {writer.lineage().history, TimelineId{5}, Lsn{1 * GiB}}};
+    ASSERT_NE(made_up.find_fork(writer.membership(), writer.lineage()), "");
+    tell(keepers, {made_up});
+    ASSERT_EQ(keepers.survey(0).hearsay.size(), 1U);
+    EXPECT_THAT(recall_from_keepers(environment(), keepers.cluster, {keepers.node(0).address},
+                                    writer.membership(), io::after(1s)),
+                testing::IsEmpty());
+    primary.crash();
+    keepers.crash(1);
+    EXPECT_OK(keepers.add_primary().take_over(5s));
+  });
+}
+
+TEST_F(Identity, APowerCutHealsOnceTheRecordIsBackOrTheOperatorHasVouchedForMost) {
+  for (const bool is_wiped : {false, true}) {
+    run([&](SimulatedKeepers& keepers) {
+      SimulatedPrimary& first = keepers.elect();
+      ASSERT_OK(first.commit(std::string(2000, 'x')));  // The record was written before this.
+      first.crash();
+      keepers.record().is_down = true;
+      for (const size_t node : {0, 1, 2}) keepers.restart(node);
+      EXPECT_CODE(keepers.add_primary().take_over(5s), Code::unavailable);
+
+      keepers.record().is_down = false;
+      if (is_wiped) {
+        keepers.record() = {};
+        EXPECT_CODE(keepers.add_primary().take_over(5s), Code::unavailable);
+        for (const size_t node : {0, 1}) {
+          keepers.node(node).trust_disk = true;
+          keepers.restart(node);
+        }
+      }
+      EXPECT_OK(keepers.elect().commit("next"));
+    });
+  }
+}
 
 // MR4.
 TEST_F(LateEvidence, StopsTheWriterOfFormerKeepersWhateverItsEpoch) {
   run([&](SimulatedKeepers& keepers) {
-    elect_former_keepers(keepers, /*has_word=*/false).crash();
+    elect_former_keepers(keepers, /*has_word_for_all=*/false).crash();
     SimulatedPrimary& second = keepers.elect();
     const Membership present = keepers.record().entry.membership;
     ASSERT_GT(second.writer().epoch(), present.epoch);
@@ -217,7 +303,7 @@ TEST_F(LateEvidence, StopsTheWriterOfFormerKeepersWhateverItsEpoch) {
 // LI6.
 TEST_F(LateEvidence, DoesNotStopOneThatHasTheWordForEveryDisk) {
   run([&](SimulatedKeepers& keepers) {
-    SimulatedPrimary& primary = elect_former_keepers(keepers, /*has_word=*/true);
+    SimulatedPrimary& primary = elect_former_keepers(keepers, /*has_word_for_all=*/true);
     keepers.record().is_down = false;
     pass(2s);
     EXPECT_OK(primary.commit("next"));
@@ -229,7 +315,7 @@ TEST_F(LateEvidence, DoesNotStopOneThatHasTheWordForEveryDisk) {
 
 TEST_F(LateEvidence, ComesFromAPresentKeeperToo) {
   run([&](SimulatedKeepers& keepers) {
-    Writer& writer = elect_former_keepers(keepers, /*has_word=*/false).writer();
+    Writer& writer = elect_former_keepers(keepers, /*has_word_for_all=*/false).writer();
     keepers.start(4);
     pass(1s);
     const std::vector<Recollection> known = recall_from_keepers(

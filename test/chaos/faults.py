@@ -210,6 +210,7 @@ class Faults:
     def wipe_etcd(self):
         with killed(self._rig.etcd):
             shutil.rmtree(self._rig.etcd_directory, ignore_errors=True)
+            self._rig.has_wiped_etcd = True
             yield
 
     @contextmanager
@@ -264,6 +265,7 @@ class Faults:
         time.sleep(self._random.uniform(0.5, 6))
         with killed(node):
             node.disk.roll_back()
+        self._rig.rolled_back = node
         yield
 
     @contextmanager

@@ -82,6 +82,7 @@ class Rig:
         self.shape, self.network, self.nodes = shape, Network(), []
         self.spillway, self._directory, self._disk_type = spillway, directory, disk_type
         self.emptied = None  # The storage node whose disk was wiped since the cluster was last whole.
+        self.rolled_back, self.has_wiped_etcd = None, False  # Likewise.
         self._processes_when_whole = []
         self._config = directory / "nodes" / "spillway.toml"
         self._config.parent.mkdir()
@@ -208,18 +209,22 @@ class Rig:
             self._give_operators_word_if_needed()
             time.sleep(0.1)
         if not missing:
+            self.rolled_back, self.has_wiped_etcd = None, False
             self.emptied, self._processes_when_whole = None, [node.process for node in self.storage]
         return missing
 
     def _give_operators_word_if_needed(self):
-        """The one case in which the cluster need not recover by itself (H3): most keepers have restarted, one on an empty disk."""
+        """The one case in which the cluster need not recover by itself (H3): most keepers have restarted, and one has an empty disk, or etcd has."""
         stayed_up = sum(node.process in self._processes_when_whole for node in self.storage)
-        if self.emptied is None or 2 * stayed_up > len(self.storage):
+        if (self.emptied is None and not self.has_wiped_etcd) or 2 * stayed_up > len(self.storage):
             return
         troubles = [json.loads(node.fetch("/status") or "{}").get("trouble", "") for node in self.databases]
-        if not any(f"{self.emptied.address}:{NODE_PORT} has another directory" in trouble for trouble in troubles):
+        excuses = self.has_wiped_etcd * ["etcd has no record"]
+        excuses += [f"{self.emptied.address}:{NODE_PORT} has another directory"] if self.emptied else []
+        if not any(excuse in trouble for excuse in excuses for trouble in troubles):
             return
-        others, self.emptied = [node for node in self.storage if node is not self.emptied], None
+        others = [node for node in self.storage if node not in (self.emptied, self.rolled_back)]
+        self.emptied, self.has_wiped_etcd = None, False
         for node in others:
             for flags in [], ["--trust-disk"]:  # It counts again only after a start without it.
                 node.kill()

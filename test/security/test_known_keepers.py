@@ -11,7 +11,6 @@ import pytest
 from harness import eventually
 from harness.machines import DATABASE, ETCD, KEEPERS, Machines, create_cluster
 from harness.intruder import Etcd
-from harness.marks import known_bug
 from harness.operators_word import restart_on_trust, wait_until_status_says
 from operations.test_names import insist, wait_until_known
 
@@ -155,7 +154,6 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 
-@known_bug("whole copy of former keepers", case="nobody")
 @pytest.mark.parametrize("who_knows", ["etcd", "the-database-node", "nobody"])
 def test_former_keepers_that_all_have_their_own_ids_elect_nobody(machines, tmp_path, capfd, who_knows):
     create_cluster(machines)
@@ -182,9 +180,12 @@ def test_former_keepers_that_all_have_their_own_ids_elect_nobody(machines, tmp_p
         (tmp_path / f"old-{number}").rename(machines.disk(number))
     capfd.readouterr()
     machines.start_cluster(())
-    assert "took over the log" not in wait_for_words(capfd, "took over the log", "the log has moved to")
+    obstacle = "etcd does not answer to confirm" if who_knows == "nobody" else "the log has moved to"
+    assert "took over the log" not in wait_for_words(capfd, "took over the log", obstacle)
     for number in 4, 5:
         machines.start("storage", number)
+    if who_knows != "etcd":
+        machines.start_etcd()
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 

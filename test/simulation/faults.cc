@@ -256,12 +256,12 @@ void World::bring_back_former_keepers() {
   for (const size_t successor : {3, 4}) network_.isolate(nodes_[successor].machine().name());
   record_.is_down = random_.chance(0.5);
   nodes_[0].roll_back();
-  record_.is_down || random_.chance(0.5) ? nodes_[1].wipe() : nodes_[1].roll_back();  // EL9.
-  nodes_[2].roll_back();  // As if it had been down ever since.
+  random_.chance(0.5) ? nodes_[1].wipe() : nodes_[1].roll_back();  // EL9, EL12.
+  nodes_[2].roll_back();                                           // As if it had been down ever since.
   for (StorageMachine& node : nodes_) node.start_if_down();
   for (Primary& primary : primaries_) primary.start();
   io::sleep_for(2s).ignore();
-  // Once the record is down, nothing would tell a second old copy among them from a power cut.
+  // Later faults take the former keepers for nodes that know of their replacement.
   for (const size_t former : {1, 2}) {
     nodes_[former].wipe();
     nodes_[former].back_up();

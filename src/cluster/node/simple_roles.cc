@@ -158,8 +158,15 @@ std::string trouble_of_store(const storage::StoreFigures& store) {
 }
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings) {
-  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node,
-                   memory::Node::start(environment, memory_options_for(settings)));
+  return start_memory_role_on(environment, settings, nullptr);
+}
+
+Result<std::unique_ptr<Role>> start_memory_role_on(
+    io::Environment& environment, const NodeSettings& settings,
+    std::function<std::shared_ptr<memory::Segment>(size_t)> open_segment) {
+  memory::NodeOptions options = memory_options_for(settings);
+  options.open_segment = std::move(open_segment);
+  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node, memory::Node::start(environment, options));
   return std::make_unique<MemoryRole>(std::move(node));
 }
 

@@ -143,13 +143,12 @@ Result<bool> Registry::replace_claim(const Claim& previous, const std::string& h
 Result<log::MembershipRecord::Entry> Registry::read_membership() {
   ASSIGN_OR_RETURN(const std::optional<Etcd::Entry> entry, etcd_.get(membership_key_));
   log::MembershipRecord::Entry found{.revision = entry ? raw(entry->revision) : 0};
-  if (!entry || entry->value.size() > max_membership_bytes ||
-      !signed_values_.is_signed_by_one_of(*entry, {io::Principal::database})) {
-    return found;
-  }
+  if (!entry || entry->value.size() > max_membership_bytes) return found;
+  const bool is_signed = signed_values_.is_signed_by_one_of(*entry, {io::Principal::database});
   const auto membership = parse_json<log::Membership>(entry->value, "membership");
   const auto rest = parse_json<log::Recollection>(entry->value, "membership");
   if (!membership.ok() || !membership->is_valid() || !rest.ok()) return found;
+  if (!is_signed) return log::MembershipRecord::Entry{.revision = found.revision, .unproven = *membership};
   return log::MembershipRecord::Entry{*membership, found.revision, rest->durable, rest->overrides};
 }
 

@@ -66,7 +66,7 @@ void Acceptor::note_new_timeline(const Elected& elected) {
   const TimelineId current = elected.lineage.current();
   const uint64_t writer = raw(elected.writer);
   const bool began_it = current == new_timeline(writer, false) || current == new_timeline(writer, true) ||
-                        current == new_trusted_timeline(writer);
+                        current == new_trusted_timeline(writer) || current == new_recorded_timeline(writer);
   vouches_ |= state_.promised_to == elected.writer && began_it;
 }
 

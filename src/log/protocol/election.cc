@@ -82,10 +82,44 @@ bool Election::needs_recollections() const { return !membership_.voters.empty() 
 
 void Election::on_recollections(const std::vector<Recollection>& recollections) {
   has_asked_others_ = true;
-  for (const Recollection& known : recollections) {
-    if (std::ranges::count(recollections_, known) == 0) recollections_.push_back(known);
-    if (std::ranges::count(whole_recollections_, known) == 0) whole_recollections_.push_back(known);
-  }
+  for (const Recollection& known : recollections) note(known);
+}
+
+void Election::note(const Recollection& known) {
+  if (std::ranges::count(recollections_, known) == 0) recollections_.push_back(known);
+  if (std::ranges::count(whole_recollections_, known) == 0) whole_recollections_.push_back(known);
+}
+
+// A replacement that was recorded before these keepers started would be missed by an earlier look (RC2). One
+// after that needs them to have been admitted, so a look during the survey serves the vote too.
+bool Election::has_heard_record() const {
+  return recorded_ && (!is_surveying() || roll_.is_recent(record_asked_in_));
+}
+
+// MR1. The steps on either side of a joint one are not recorded first.
+bool Election::does_record_name_them() const {
+  const Ballot* const best = best_ballot();
+  if (best == nullptr || !recorded_ || recorded_->keepers.voters.empty()) return false;
+  const Membership& named = recorded_->keepers;
+  const bool has_their_seats = named.voters == membership_.voters || named.incoming == membership_.voters ||
+                               named.voters == membership_.incoming;
+  return has_their_seats && recorded_->is_of_history(membership_, best->lineage.history);
+}
+
+bool Election::awaits_record() const {
+  if (check_.known().record == nullptr || !needs_recollections() || has_had_no_writer(membership_) ||
+      roll_.has_admitted_majority(membership_))
+    return false;
+  const Ballot* const best = best_ballot();
+  if (best == nullptr || !has_heard_record()) return true;
+  return !does_record_name_them() && best->lineage.has_been_recorded(best->report.synced);
+}
+
+void Election::on_record(const MembershipRecord::Entry& entry, Round asked_in) {
+  recorded_ =
+      entry.membership.voters.empty() ? Recollection{.keepers = entry.unproven} : entry.recollection();
+  record_asked_in_ = asked_in;
+  note(entry.recollection());
 }
 
 bool Election::knows_an_unused_voter(const Membership& known) const {
@@ -288,7 +322,16 @@ std::string Election::find_objection() const {
     if (follows && next.is_newer_than(membership_) && !roll_.is_proof_by_address(next))
       return roll_.explain(next);
   }
-  return {};
+  if (!awaits_record()) return {};
+  return fmt::format(
+      "most storage nodes have restarted, and etcd {} that {} are still the keepers, so these may be former "
+      "keepers, or old copies. {} Or, if you are sure that they are the present keepers on their latest "
+      "disks, "
+      "start most of them with --trust-disk, and then remove the file remove-to-trust-disk from their "
+      "directories",
+      recorded_ ? "has no record" : "does not answer to confirm",
+      fmt::join(membership_.voting_members(), ", "),
+      recorded_ ? "Start etcd on its latest disk." : "Start etcd.");
 }
 
 void Election::ask_for_promises() {
@@ -327,6 +370,8 @@ void Election::decide() {
   mandate.lineage =
       best->lineage.continued(best->report.synced, next_timeline(), is_vouched_for() && find_fork().empty());
   forget_before(mandate.lineage, std::min(remembered_from, best->report.synced));
+  mandate.lacks_record =
+      check_.known().record != nullptr && needs_recollections() && !does_record_name_them();
   mandate.membership.epoch = epoch_;
   mandate.membership.signature.clear();
   for (const io::Address& seat : membership_.voting_members()) {
@@ -338,8 +383,9 @@ void Election::decide() {
 
 TimelineId Election::next_timeline() const {
   if (has_gone_back() || !find_fork().empty()) return new_timeline(raw(writer_), /*has_gone_back=*/true);
-  return has_word_for_every_disk() ? new_trusted_timeline(raw(writer_))
-                                   : new_timeline(raw(writer_), /*has_gone_back=*/false);
+  if (has_word_for_every_disk()) return new_trusted_timeline(raw(writer_));
+  return check_.known().record != nullptr ? new_recorded_timeline(raw(writer_))
+                                          : new_timeline(raw(writer_), /*has_gone_back=*/false);
 }
 
 bool Election::is_vouched_for() const {

@@ -20,6 +20,9 @@
 //   EL10. A candidate for a vacancy gives way to a rival that has been promised a later epoch meanwhile.
 //   EL11. Keepers that have gone on from an old copy elect nobody, even if they have followed a writer since
 //        (RL6). Only the operator's word for every disk overrules that, and the lineage records it (LI6).
+//   EL12. Unless a majority are admitted, by a writer or on the operator's word, a candidate that has a record
+//        waits until that names these keepers (MR5). Former keepers on old disks give the same answers as
+//        the present ones after a power cut, and all who know better may be silent.
 #pragma once
 
 #include <map>
@@ -41,7 +44,8 @@ struct Mandate {
   Lsn durable{};  // As far as any voter had been told.
   io::Instant earlier_leases_end;
   Lineage lineage;
-  page::ClusterTime time;  // No tick in the chosen log is later (TK3).
+  page::ClusterTime time;     // No tick in the chosen log is later (TK3).
+  bool lacks_record = false;  // The next election may need one, and none is known to name these keepers.
 
   Epoch epoch() const { return history.last_epoch(); }
   Lsn inherited_end() const { return history.entries.back().start; }
@@ -61,6 +65,9 @@ class Election {
   // EL9. While this holds, the caller keeps asking. What it finds takes effect with the next ballot.
   bool needs_recollections() const;
   void on_recollections(const std::vector<Recollection>& recollections);
+  // EL12. Likewise. `asked_in` is the round of request() from before the record was read.
+  bool awaits_record() const;
+  void on_record(const MembershipRecord::Entry& entry, Round asked_in);
 
   const std::optional<Mandate>& mandate() const { return mandate_; }
   // A rival has asked for the same or a higher epoch. Begin another Election after a random pause.
@@ -77,6 +84,7 @@ class Election {
   };
 
   bool is_surveying() const { return epoch_ == Epoch{}; }
+  void note(const Recollection& known);
   bool learn_membership(const io::Address& node, const Membership& shown);
   // Whether it may have given a seat to a voter that shows no trace of a writer, which is then a copy.
   bool knows_an_unused_voter(const Membership& known) const;
@@ -90,6 +98,9 @@ class Election {
   // EL11. Empty if there is none.
   std::string find_fork() const;
   bool has_word_for_every_disk() const;
+  // EL12.
+  bool has_heard_record() const;
+  bool does_record_name_them() const;
   // Of those that count, the one with the greatest tip. Null if none does.
   const Ballot* best_ballot() const;
   TimelineId next_timeline() const;
@@ -123,6 +134,8 @@ class Election {
   std::vector<Recollection> recollections_;
   std::vector<Recollection> whole_recollections_;  // Without the bare memberships, which name no overrides.
   bool has_asked_others_;
+  std::optional<Recollection> recorded_;  // None until the record has answered.
+  Round record_asked_in_{};
   std::optional<Mandate> mandate_;
   bool is_lost_ = false;
   bool gives_way_ = false;

@@ -354,6 +354,8 @@ class ElectionAmongFormerKeepers : public testing::Test {
       canvass(election, voters);
       if (election.needs_recollections())
         election.on_recollections({{.keepers = recorded.value_or(Membership())}});
+      if (recorded && election.awaits_record())
+        election.on_record({.unproven = *recorded}, election.request().round);
     }
     return election.mandate().has_value();
   }

@@ -70,6 +70,7 @@ TimelineId new_timeline(uint64_t random_bits, bool has_gone_back) {
 }
 
 TimelineId new_trusted_timeline(uint64_t random_bits) { return with_mark(random_bits, 0xA11D15); }
+TimelineId new_recorded_timeline(uint64_t random_bits) { return with_mark(random_bits, 0x0E7CD0); }
 
 std::vector<TimelineId> Lineage::overrides() const {
   std::vector<TimelineId> marked;
@@ -87,9 +88,12 @@ bool Lineage::has_gone_back_since(TimelineId timeline) const {
   return false;
 }
 
-bool Lineage::has_begun_within(uint64_t bytes, Lsn end) const {
-  const auto first = std::ranges::find(timelines, history, &Timeline::id);
-  return history != TimelineId{} && first != timelines.end() && end <= first->start + bytes;
+bool Lineage::has_been_recorded(Lsn end) const {
+  constexpr uint64_t bytes_of_failed_takeovers = 1024;  // Their markers, and a few ticks.
+  const auto first = std::ranges::find_if(timelines, [](const Timeline& timeline) {
+    return timeline.id == new_recorded_timeline(raw(timeline.id));
+  });
+  return first != timelines.end() && end > first->start + bytes_of_failed_takeovers;
 }
 
 Lineage Lineage::continued(Lsn end, TimelineId fresh, bool is_vouched_for) const {

@@ -9,6 +9,7 @@
 //   LI5. A timeline's id says whether its log was known to have gone back in time when it began.
 //   LI6. It also says whether the operator had vouched for every disk. Either makes it an override: whatever
 //        the log lacked then was given up on purpose.
+//   LI7. Any other id says whether its writer has a MembershipRecord, and writes that before it commits.
 #pragma once
 
 #include <tuple>
@@ -25,6 +26,8 @@ enum class TimelineId : uint64_t {};
 TimelineId new_timeline(uint64_t random_bits, bool has_gone_back);
 // LI6. For a log that is not known to have gone back.
 TimelineId new_trusted_timeline(uint64_t random_bits);
+// LI7.
+TimelineId new_recorded_timeline(uint64_t random_bits);
 
 struct TimelinePoint {
   TimelineId history{};  // See Lineage.
@@ -63,8 +66,9 @@ struct Lineage {
   bool has_gone_back_since(TimelineId timeline) const;
   // LI6. Oldest first.
   std::vector<TimelineId> overrides() const;
-  // Whether the history has at most so many bytes before `end`, in however many timelines.
-  bool has_begun_within(uint64_t bytes, Lsn end) const;
+  // LI7. Whether a log that ends there has left a record. It has not if only the library or a version up to
+  // 0.5.0 has written it, or if its first other writers died while they were taking over.
+  bool has_been_recorded(Lsn end) const;
   // The index of the timeline that has the byte at `position`.
   size_t index_at(Lsn position) const;
 

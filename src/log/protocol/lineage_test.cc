@@ -67,11 +67,13 @@ TEST(Lineage, DoesNotIncludeWhatFollowedACopyHoweverLongAgoThatWasPutBack) {
   EXPECT_FALSE(lineage.includes(original.point_at(Lsn{800})));
 }
 
-TEST(Lineage, ARestoredLogIsStillNewAfterAPowerCutBeforeItsFirstCommit) {
-  const Lineage first = Lineage::from_origin(TimelineId{7}).continued(Lsn{9000}, TimelineId{1}, false);
-  const Lineage second = first.continued(Lsn{9064}, TimelineId{2}, false);
-  EXPECT_TRUE(second.has_begun_within(2048, Lsn{9128}));
-  EXPECT_FALSE(second.has_begun_within(2048, Lsn{12000}));
+TEST(Lineage, ALogHasLeftARecordOnceAWriterThatKeepsOneHasGotPastItsTakeover) {
+  const Lineage of_library = Lineage::from_origin(TimelineId{7}).continued(Lsn{100}, TimelineId{1}, false);
+  EXPECT_FALSE(of_library.has_been_recorded(Lsn{9000}));
+  const Lineage first = of_library.continued(Lsn{9000}, new_recorded_timeline(1ULL << 40), false);
+  const Lineage second = first.continued(Lsn{9064}, new_recorded_timeline(2ULL << 40), false);
+  EXPECT_FALSE(second.has_been_recorded(Lsn{9128}));
+  EXPECT_TRUE(second.has_been_recorded(Lsn{12000}));
 }
 
 TEST(Lineage, ItRemembersThatItsLogHasGoneBack) {

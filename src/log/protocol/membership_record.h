@@ -7,6 +7,8 @@
 //   MR3. It does so only once its marker is durable. So some voter of any proof has log of that epoch, or of
 //        a later one.
 //   MR4. A writer that the record shows to be on a fork stops, and leaves the record as it is (RL6).
+//   MR5. So it alone can say that keepers which have all restarted are still the keepers (EL12). Silence cannot,
+//        nor can an empty record, nor a node that may have missed a replacement.
 // Any task may call it.
 #pragma once
 
@@ -24,6 +26,9 @@ class MembershipRecord {
     int64_t revision = 0;
     TimelinePoint durable;  // When it was written.
     std::vector<TimelineId> overrides;
+    // What it names under a signature that cannot be checked, as after a change of the secret. That forbids
+    // nothing. It does confirm, since whoever could forge it could also put back an old one.
+    Membership unproven;
 
     Recollection recollection() const { return {membership, durable, /*has_committed=*/true, overrides}; }
   };

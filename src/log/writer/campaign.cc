@@ -25,8 +25,10 @@ class Campaign {
                                   options.nodes),
                   earlier_ids),
         tasks_(environment) {
-    if (MembershipRecord* record = options.known_keepers.record)
+    if (MembershipRecord* record = options.known_keepers.record) {
       tasks_.spawn([this, record] { consult(*record); });
+      tasks_.spawn([this, record] { seek_confirmation(*record); });
+    }
   }
 
   // Fails as a conflict if a rival got in the way.
@@ -51,6 +53,18 @@ class Campaign {
       if (!election_.needs_recollections()) continue;
       election_.on_recollections(record.recall());
       io::sleep_for(4 * options_.timing.heartbeat).ignore();
+    }
+  }
+
+  // Apart from consult(), which also waits for database nodes that may be frozen.
+  void seek_confirmation(MembershipRecord& record) {
+    while (io::sleep_for(options_.timing.heartbeat).ok()) {
+      if (!election_.awaits_record()) continue;
+      const Round round = election_.request().round;
+      const Result<MembershipRecord::Entry> entry = record.read();
+      if (entry.ok()) election_.on_record(*entry, round);
+      if (election_.awaits_record() && election_.request().round == round)
+        io::sleep_for(4 * options_.timing.heartbeat).ignore();
     }
   }
 

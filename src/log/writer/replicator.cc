@@ -26,6 +26,7 @@ constexpr io::Duration longest_harmless_lapse = std::chrono::milliseconds(100);
 constexpr io::Duration time_between_narrowings = std::chrono::seconds(1);
 // So that a record that was wiped is soon back.
 constexpr io::Duration time_between_looks_at_record = std::chrono::seconds(1);
+constexpr io::Duration longest_wait_for_first_record = std::chrono::seconds(1);
 // That it is retired (AC6). One that is away is never told.
 constexpr int heartbeats_to_tell_former_member = 4;
 
@@ -120,7 +121,11 @@ Status Replicator::settle(io::Deadline deadline) {
   tail_.start_clock(mandate_.time);  // Not before, or a takeover that fails would add to the log (EH4).
   agree_on_time();
   summarise();
-  return {};
+  if (!mandate_.lacks_record) return {};
+  // LI7. Otherwise a power cut just after the first commit would leave the keepers waiting for the operator.
+  const auto has_tried = [&] { return !tracker_.recorded().voters.empty() || is_record_away_; };
+  reported_.wait_until(std::min(deadline, io::after(longest_wait_for_first_record)), has_tried).ignore();
+  return tail_.failure();
 }
 
 void Replicator::release_batches() {
@@ -148,6 +153,7 @@ void Replicator::keep_record(MembershipRecord& record) {
     const bool is_outdated = is_settled_ && tracker_.recorded() != tracker_.record_due(now);
     if (now < next_look_at && !is_outdated && !tracker_.needs_record()) continue;
     is_record_away_ = !update_record(record).ok();
+    reported_.notify();
     next_look_at = io::after(time_between_looks_at_record);
     if (is_record_away_) io::sleep_for(4 * options_.timing.heartbeat).ignore();
   }

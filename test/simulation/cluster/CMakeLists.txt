@@ -40,6 +40,6 @@ endif()
 
 # Stories that are told by hand on the same simulated cluster.
 spillway_test(simulated_cluster_test
-  "etcd_test.cc;removal_test.cc;sql_clients_test.cc;standby_test.cc;step_down_test.cc;truth_test.cc" 2 simulated_cluster)
+  "etcd_test.cc;former_keepers_test.cc;removal_test.cc;sql_clients_test.cc;standby_test.cc;step_down_test.cc;truth_test.cc" 2 simulated_cluster)
 spillway_test(status_test status_test.cc 1 simulated_cluster)
 spillway_test(bank_model_test model_test.cc 1 simulated_cluster)

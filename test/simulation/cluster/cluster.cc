@@ -155,8 +155,17 @@ NodeMachine& Cluster::add_page_store() {
 }
 
 NodeMachine& Cluster::add_memory_node() {
-  NodeMachine& node = add_node({.kind = NodeKind::memory, .capacity_bytes = setup_.memory_node_bytes}, 1,
-                               cluster::start_memory_role);
+  const auto start = [this, kept = std::make_shared<std::shared_ptr<memory::Segment>>()](
+                         io::Machine& machine, const NodeSettings& settings) {
+    if (!setup_.keeps_memory) return cluster::start_memory_role(machine, settings);
+    return cluster::start_memory_role_on(machine, settings, [&](size_t bytes) {
+      const bool has_rebooted = simulation_.random().chance(0.3);
+      if (*kept == nullptr || has_rebooted) *kept = std::make_shared<memory::Segment>(bytes);
+      return *kept;
+    });
+  };
+  NodeMachine& node =
+      add_node({.kind = NodeKind::memory, .capacity_bytes = setup_.memory_node_bytes}, 1, start);
   node.start_if_down();
   return node;
 }

@@ -111,6 +111,19 @@ NodeMachine& DiskFaults::wipe() {
   return node;
 }
 
+void DiskFaults::copy_databases_disks() {
+  for (NodeMachine* node : cluster_.nodes(NodeKind::database))
+    copies_of_databases_[node->name()] = node->machine().disk().snapshot();
+}
+
+void DiskFaults::roll_back_databases_disks() {
+  for (NodeMachine* node : cluster_.nodes(NodeKind::database)) {
+    node->crash();
+    node->machine().disk().restore(copies_of_databases_[node->name()]);
+    node->start_if_down();
+  }
+}
+
 void DiskFaults::damage() {
   NodeMachine& node = expendable_node();
   io::SimulatedDisk& disk = node.machine().disk();

@@ -35,6 +35,9 @@ class DiskFaults {
   NodeMachine& roll_back();
   NodeMachine& wipe();
   void damage();
+  // A database node may lose any of its disk, so these count for nothing. The old roster lacks later nodes.
+  void copy_databases_disks();
+  void roll_back_databases_disks();
 
  private:
   struct Copy {
@@ -60,6 +63,7 @@ class DiskFaults {
   const Setup& setup_;
   io::Random& random_;
   std::map<std::string, State> states_;
+  std::map<std::string, io::SimulatedDisk::Snapshot> copies_of_databases_;
   Lsn farthest_applied_{};
 };
 

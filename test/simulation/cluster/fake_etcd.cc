@@ -48,6 +48,11 @@ void FakeEtcd::wipe() {
   revision_ = 0;
 }
 
+bool FakeEtcd::has_membership() const {
+  return std::ranges::any_of(entries_,
+                             [](const auto& entry) { return entry.first.ends_with("/membership"); });
+}
+
 Status FakeEtcd::answer(io::Socket& socket) {
   ASSIGN_OR_RETURN(const std::string text, read_request(socket));
   const Json request = Json::parse(text.substr(text.find('{')));

@@ -19,6 +19,7 @@ class FakeEtcd {
 
   void start_if_down();
   void wipe();
+  bool has_membership() const;
 
  private:
   // As they travel: in base 64.

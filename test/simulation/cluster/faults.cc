@@ -141,6 +141,8 @@ std::vector<Scenario::Fault> Scenario::faults_of_disks() {
          node.machine().disk().wipe();
          node.start_if_down();
        }},
+      {"roll the database nodes' disks back", 2,
+       [](Scenario& run) { run.disks_.roll_back_databases_disks(); }},
   };
 }
 
@@ -274,6 +276,7 @@ std::vector<const Scenario::Fault*> Scenario::choose_faults() {
 
 void Scenario::inflict_faults() {
   const std::vector<const Fault*> chosen = choose_faults();
+  disks_.copy_databases_disks();
   for (size_t count = 0; count < setup_.faults && bank_.model().violation().empty(); ++count) {
     // Faults come both in the middle of a recovery and after it.
     io::sleep_for(random_.between(0ms, std::array{3ms, 100ms, 700ms, 1500ms}[random_.below(4)])).ignore();

@@ -135,21 +135,22 @@ Status Scenario::eventually(const std::function<Status()>& check) {
 }
 
 // The one case in which the cluster need not recover by itself (promise H3): no majority of the keepers has
-// stayed up, and one has lost its disk. The operator acts only if `status` says so.
+// stayed up, and one has lost its disk, or etcd has. The operator acts only if `status` says so.
 void Scenario::give_operators_word_if_needed() {
   const Cluster::Nodes keepers = cluster_.keepers();
   const auto is_faulty = [&](const NodeMachine* keeper) { return disks_.is_faulty(*keeper); };
   const auto may_lack_its_seat = [&](NodeMachine* keeper) { return disks_.may_lack_its_seat(*keeper); };
   const auto has_stayed_up = [&](NodeMachine* keeper) { return disks_.has_stayed_up(*keeper); };
-  const auto asks_for_it = [](NodeMachine* node) {
-    return node->role() != nullptr &&
-           node->role()->status().trouble.find("has another directory") != std::string::npos;
+  const auto status_says = [&](std::string_view words) {
+    return std::ranges::any_of(cluster_.nodes(cluster::NodeKind::database), [&](NodeMachine* node) {
+      return node->role() != nullptr && node->role()->status().trouble.find(words) != std::string::npos;
+    });
   };
   disks_.observe();
-  if (std::ranges::none_of(keepers, may_lack_its_seat) ||
-      2 * std::ranges::count_if(keepers, has_stayed_up) > std::ssize(keepers) ||
-      std::ranges::none_of(cluster_.nodes(cluster::NodeKind::database), asks_for_it))
-    return;
+  const bool is_asked_for =
+      (std::ranges::any_of(keepers, may_lack_its_seat) && status_says("has another directory")) ||
+      (!cluster_.etcd().has_membership() && status_says("etcd has no record"));
+  if (!is_asked_for || 2 * std::ranges::count_if(keepers, has_stayed_up) > std::ssize(keepers)) return;
   for (NodeMachine* keeper : keepers) {
     if (is_faulty(keeper) || keeper->role() == nullptr ||
         keeper->role()->status().state == cluster::NodeState::up)

@@ -51,6 +51,7 @@ Setup Setup::draw(io::Random& random) {
 
 Setup Setup::with_zones(io::Random& random) const {
   Setup setup = *this;
+  setup.keeps_memory = random.chance(0.3);
   if (random.chance(0.4)) return setup;
   setup.zones = std::min<size_t>(database_nodes, 2 + random.below(2));
   if (memory_nodes > 0) setup.memory_nodes += setup.zones - 1;

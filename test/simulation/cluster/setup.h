@@ -30,6 +30,7 @@ struct Setup {
   size_t zones = 0;                 // Of the database and memory nodes, which are dealt out to them in turn.
   bool has_backup_servers = false;  // Then the log is archived, too.
   bool has_gateways = false;
+  bool keeps_memory = false;  // Then a memory node's pages outlast most of its restarts.
   bool has_secret = false;  // Then each role has only its own rights, and links are encrypted. That is slow.
 
   io::Duration longest_network_delay{};

@@ -62,10 +62,20 @@ bool Truth::lacks_its_seat(NodeMachine& keeper) const {
          std::ranges::none_of(cluster_.nodes(NodeKind::database), knows_it);
 }
 
+// H3. Without that, keepers that have restarted elect nobody.
+bool Truth::can_confirm_keepers(const NodeMachine& database_node) const {
+  FakeEtcd& etcd = cluster_.etcd();
+  const std::string& host = etcd.machine().name();
+  return etcd.machine().is_up() && !etcd.machine().is_paused() && etcd.has_membership() &&
+         network_.carries(database_node.name(), host) && network_.carries(host, database_node.name());
+}
+
 bool Truth::meets_a5(NodeMachine& database_node, const Predicate& is_of_use) const {
   const auto works = [&](NodeMachine* keeper) { return works_for(database_node, *keeper); };
-  const bool reaches_all = std::ranges::all_of(
-      cluster_.keepers(), [&](NodeMachine* keeper) { return works(keeper) && !lacks_its_seat(*keeper); });
+  const bool reaches_all = (&database_node == cluster_.primary() || can_confirm_keepers(database_node)) &&
+                           std::ranges::all_of(cluster_.keepers(), [&](NodeMachine* keeper) {
+                             return works(keeper) && !lacks_its_seat(*keeper);
+                           });
   return is_majority_of_keepers([&](NodeMachine& keeper) {
     return works(&keeper) && is_of_use(keeper) && (reaches_all || (is_up(keeper) && !is_damaged(keeper)));
   });

@@ -48,6 +48,7 @@ class Truth {
   bool is_damaged(const NodeMachine& storage_node) const;
   bool is_sound(NodeMachine& storage_node) const;
   bool gets_redo(NodeMachine& storage_node, const NodeMachine& writer) const;
+  bool can_confirm_keepers(const NodeMachine& database_node) const;
   bool lacks_its_seat(NodeMachine& keeper) const;
   bool meets_a5(NodeMachine& database_node, const Predicate& is_of_use) const;
   bool do_all_reach_the_same_keepers() const;
