@@ -123,15 +123,22 @@ def test_a_lost_store_keeps_its_shards_if_its_link_to_the_primary_heals_last(rig
 
 
 @pytest.mark.slow
-def test_a_power_cut_without_etcd_elects_one_primary(rig):
+def test_a_power_cut_after_which_etcd_comes_last_elects_one_primary(rig):
     etcd = 99
     rig.add_database(STANDBY)
     wait_until_settled(rig, 5)
-    rig.kill(etcd)
+
+    def complaints():
+        return sum(rig.log(number).count("etcd does not answer to confirm") for number in (PRIMARY, STANDBY))
+
     for _ in range(4):
+        rig.kill(etcd)
+        before = complaints()
         for action in rig.kill, rig.start:
             for number in PRIMARY, STANDBY, *KEEPERS:
                 action(number)
+        eventually(lambda before=before: complaints() > before)
+        rig.start(etcd)
         rig.sql_somewhere([PRIMARY, STANDBY], "SELECT 1")
         time.sleep(3)  # Nothing shows that no rival is about to win.
     assert terms(rig) == 5

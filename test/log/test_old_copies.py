@@ -65,6 +65,8 @@ def test_old_copies_elect_nobody_while_somebody_knows_better(machines, tmp_path,
     shutil.rmtree(machines.disk(1))
     (tmp_path / "latest-1").rename(machines.disk(1))
     machines.start("storage", 1)
+    if witness != ETCD:
+        machines.start_etcd()
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 

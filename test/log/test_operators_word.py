@@ -7,7 +7,7 @@ import pytest
 
 from harness import eventually
 from harness.machines import DATABASE, ETCD, create_cluster
-from harness.operators_word import confirm, restart_on_trust
+from harness.operators_word import confirm, restart_on_trust, wait_until_status_says
 from operations.test_names import machines  # noqa: F401
 from security.test_known_keepers import wait_for_words
 
@@ -49,6 +49,8 @@ def test_an_old_disk_is_not_trusted_on_a_used_word(machines, tmp_path, capfd, co
     assert "took over the log" not in said
     assert (str(machines.disk(1) / "remove-to-trust-disk") if copy_is_older_than_the_word else "an earlier start has used it up") in said
     machines.start("storage", 2)
+    if etcd == "down":
+        machines.start_etcd()
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 
@@ -88,7 +90,7 @@ def test_the_word_counts_and_commands_work_while_the_first_member_of_etcd_is_dow
 
 @pytest.mark.slow
 @pytest.mark.parametrize("has_etcd", [False, True], ids=["no-etcd", "empty-etcd"])
-def test_no_word_is_needed_without_the_record_if_all_come_back_and_one_disk_is_only_old(machines, tmp_path, has_etcd):  # noqa: F811
+def test_a_power_cut_with_one_old_disk_waits_for_etcd_or_for_the_word_if_that_is_empty(machines, tmp_path, capfd, has_etcd):  # noqa: F811
     create_cluster(machines)
     machines.wait_until_healthy_with(4)
     machines.kill(1)
@@ -103,7 +105,14 @@ def test_no_word_is_needed_without_the_record_if_all_come_back_and_one_disk_is_o
         shutil.rmtree(machines.directory / "etcd")
         machines.start_etcd()
 
+    capfd.readouterr()
     for number in 1, 2, 3:
         machines.start("storage", number)
     machines.start_database_node(DATABASE)
+    if has_etcd:
+        wait_until_status_says(machines, "etcd has no record")
+        restart_on_trust(machines, 2, 3)
+    else:
+        assert "took over the log" not in wait_for_words(capfd, "took over the log", "etcd does not answer to confirm")
+        machines.start_etcd()
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]

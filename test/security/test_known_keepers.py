@@ -151,6 +151,11 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
         assert "took over the log" not in wait_for_words(capfd, "took over the log", "so these may be former keepers")
         for number in 4, 5:
             machines.start("storage", number)
+        if etcd == "down":
+            machines.start_etcd()
+        else:  # Its record is from before these keepers, which have all restarted.
+            wait_until_status_says(machines, "etcd has no record")
+            restart_on_trust(machines, 4, 5)
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 

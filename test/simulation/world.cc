@@ -128,14 +128,16 @@ void World::heal() {
 }
 
 // The one case in which the log need not go on by itself (promise H3): no majority of the keepers has stayed
-// up, and one has lost its disk.
+// up, and one has lost its disk, or the record has been down ever since the log was made.
 void World::give_operators_word_if_needed() {
   const log::Membership& members = record_.entry.membership;
   const auto is_member = [&](const StorageMachine& node) {
     return node.keeps_log() && (members.voters.empty() || members.contains(node.address()));
   };
-  if (std::ranges::none_of(nodes_,
-                           [&](StorageMachine& node) { return is_member(node) && node.may_lack_its_seat(); }))
+  const bool has_record = record_.entry.revision > 0;
+  if (has_record && std::ranges::none_of(nodes_, [&](StorageMachine& node) {
+        return is_member(node) && node.may_lack_its_seat();
+      }))
     return;
   const auto votes = [&](const io::Address& seat) {
     StorageMachine& node = *std::ranges::find(nodes_, seat, &StorageMachine::address);
