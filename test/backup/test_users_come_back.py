@@ -6,6 +6,7 @@ import pytest
 
 from harness import eventually, run_spillway
 from harness.machines import DATABASE, ETCD, KEEPERS, SERVERS, create_cluster
+from harness.operators_word import restart_on_trust
 from security.heads import await_one_head
 
 SPARE = 41
@@ -89,7 +90,7 @@ def test_a_node_that_missed_a_whole_secret_has_the_users_without_etcd_or_another
     change_secret(machines)
     if last_secret == "the first again":
         shutil.copytree(first_keys, keys, dirs_exist_ok=True)
-    for node in KEEPERS:
-        machines.start("storage", node)
+    machines.start("storage", 3)
+    restart_on_trust(machines, 1, 2)  # In the place of etcd's record of the keepers.
     machines.start_database_node(SPARE)
     assert has_clerk(machines, SPARE)

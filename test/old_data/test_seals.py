@@ -9,6 +9,7 @@ import pytest
 
 from harness import Cluster, eventually
 from harness.marks import needs_root
+from harness.operators_word import up_on_trust
 from harness.rig import private_network
 from security.heads import await_sealing, witnesses_of
 from security.test_storage_node_forgeries import CREATED, FORGED, change_secret, copy_of, empty, logs_in, stop_and_swap
@@ -63,6 +64,8 @@ def test_forged_and_replayed_users_stay_ignored(tmp_path, first):
             first(cluster, tmp_path)
         finally:
             cluster.run("down", check=False)
+        if first is die_before_any_witness_has_the_head:  # etcd has lost its record of the keepers too.
+            up_on_trust(cluster)
         with cluster:
             check_users(cluster)
             await_sealing(cluster)

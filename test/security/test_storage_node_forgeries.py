@@ -63,6 +63,14 @@ def empty(cluster, name):
     directory.mkdir(mode=0o700)
 
 
+def up_again(cluster):
+    """Keepers that have all restarted beside an empty etcd wait for the operator's word."""
+    if any((cluster.directory / "etcd-0").iterdir()):
+        cluster.up()
+    else:
+        up_on_trust(cluster)
+
+
 def change_secret(cluster):
     (cluster.directory / "secret").write_text(secrets.token_hex(32))
 
@@ -83,7 +91,7 @@ def test_it_cannot_make_a_user_that_nobody_has_created(start_cluster, meanwhile)
     cluster = start_cluster()
     stop_and_forge(cluster)
     meanwhile(cluster)
-    cluster.up()
+    up_again(cluster)
     for _ in range(2):
         assert not logs_in(cluster, FORGED)
         assert logs_in(cluster, "till")
@@ -205,7 +213,7 @@ def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, t
     change_users(cluster)
     stop_and_replay()
     meanwhile(cluster)
-    cluster.up()
+    up_again(cluster)
     for _ in range(2):
         assert users_who_log_in(cluster) == ["till"]
         assert roles_of(cluster) == ["till"]
@@ -448,7 +456,7 @@ def test_the_archive_brings_the_users_of_its_time(start_cluster, tmp_path, meanw
     cluster.run("backup", "--to", tmp_path / "backup")
     cluster.run("down")
     meanwhile(cluster)
-    cluster.up()
+    up_again(cluster)
     change_users(cluster)
     cluster.sql("CREATE USER till PASSWORD 'a'")
     let_the_archive_catch_up(cluster, "database-0", ["storage-0", "storage-1", "storage-2"])
