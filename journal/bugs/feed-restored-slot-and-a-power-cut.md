@@ -14,7 +14,7 @@ It counts as restored while the history holds nothing but markers, in however ma
 
 ## Tests
 
-`Lineage.ARestoredLogIsStillNewAfterAPowerCutBeforeItsFirstCommit`.
+Its unit test went with `Lineage::has_begun_within`, which nothing called any more.
 
 ## Cost
 

@@ -1,5 +1,5 @@
-"""Former keepers on old copies have elected a primary on the operator's word, while everybody who knew better was silent. It stops as soon as
-one of those is back, and the operator chooses a log as "Two logs" in docs/guide/operating.md tells."""
+"""Former keepers on old copies have elected a primary on the operator's word, while everybody who knew better was silent. It stops
+as soon as one of those is back, and the operator chooses a log as "Two logs" in docs/guide/operating.md tells."""
 import contextlib
 import shutil
 import signal
