@@ -193,6 +193,7 @@ def test_writes_to_etcd_depose_nobody_and_prevent_no_failover(start_cluster):
         writers.make_progress()
 
         etcd.wipe()
+        eventually(lambda: etcd.get("membership"))  # A start of all keepers needs it.
         cluster.run("down")
         cluster.up()
         writers.make_progress()

@@ -127,13 +127,13 @@ def test_the_operator_can_have_unsealed_users_adopted_but_the_flag_counts_only_o
     stop_and_forge(cluster)
     cluster.up()
     command = command_of(cluster, "database-0")
-    keepers = {f"storage-{i}": command_of(cluster, f"storage-{i}") for i in range(3)}
+    others = {name: command_of(cluster, name) for name in ("etcd-0", "storage-0", "storage-1", "storage-2")}
     cluster.kill("database-0")
     adopt_the_forged_user(cluster, command)
 
     await_sealing(cluster)
     stop_and_swap(cluster, FORGED, CREATED)
-    for name, its_command in keepers.items():
+    for name, its_command in others.items():
         start_by_hand(cluster, name, its_command)
     start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
     assert not logs_in(cluster, CREATED)
