@@ -52,7 +52,7 @@ def test_the_time_of_the_last_backup_outlives_a_failover_a_wiped_etcd_and_a_rest
     fail_over(cluster)
     await_last_backup(cluster, taken)
     Etcd(cluster).wipe()
-    eventually(lambda: Etcd(cluster).get("last_backup"))
+    eventually(lambda: Etcd(cluster).get("last_backup") and Etcd(cluster).get("membership"))  # A start of all keepers needs the second.
     restart(cluster)
     await_last_backup(cluster, taken)
     await_last_backup(cluster, back_up(cluster, tmp_path / "second"))
