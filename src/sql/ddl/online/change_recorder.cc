@@ -40,7 +40,8 @@ bool ChangeRecorder::read_ahead(ChangeFeed::Changes& changes) {
 
 void ChangeRecorder::record(const ChangeFeed::Change& change, EntryBatch::Step step,
                             EntryBatch::Inlet& inlet) {
-  if (change.before) mapper_->map(change.key, *change.before, before_);
+  // A row's old version matters only for the entries that it had.
+  if (change.before && !before_.empty()) mapper_->map(change.key, *change.before, before_);
   if (change.after) mapper_->map(change.key, *change.after, after_);
   for (size_t target = 0; target < before_.size(); ++target) {
     const bool had_entry = change.before && before_[target].exists;

@@ -13,8 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr io::Duration longest_short_lap = 250ms;
-// A feed that lags reads each row as of a moment long past, and so gets slower the more it lags.
-constexpr io::Duration longest_lap_beside_bulk_work = 1s;
+// Anything shorter may be no more than a busy worker.
+constexpr io::Duration shortest_long_lap = 25ms;
 constexpr io::Duration shortest_stretch = 1s;
 constexpr io::Duration longest_wait_for_folds = 1s;
 constexpr io::Duration longest_blame_on_bulk_work = 30s;
@@ -30,6 +30,7 @@ constexpr io::Duration longest_wait_for_lock = 24h;
 void WriterThrottle::begin_lap() {
   const std::lock_guard guard(latch_);
   lap_start_ = io::now();
+  time_of_bulk_writers_ = lap_start_ - bulk_writers_start_;
 }
 
 void WriterThrottle::note_time_for_others(io::Duration time) {
@@ -42,7 +43,7 @@ void WriterThrottle::note_time_for_others(io::Duration time) {
 void WriterThrottle::note_step(uint64_t bytes_behind) {
   const std::lock_guard guard(latch_);
   const io::Duration own_time = io::now() - lap_start_ - laps_.time_for_others;  // WT7.
-  if (!holds_bulk_writers_) feed_.hold_bulk_writers(longest_lap_beside_bulk_work - own_time);
+  if (!holds_bulk_writers_) feed_.hold_bulk_writers(long_lap_ - own_time);
   if (stretch_) {
     const io::Duration time = io::now() - stretch_->start;
     if (time < shortest_stretch) return;
@@ -54,6 +55,7 @@ void WriterThrottle::note_step(uint64_t bytes_behind) {
 void WriterThrottle::note_step_of_bulk_work() {
   const std::lock_guard guard(latch_);
   ++steps_of_bulk_work_;
+  lap_has_bulk_work_ = true;
 }
 
 void WriterThrottle::set_priority_of_this_task() const {
@@ -67,7 +69,9 @@ void WriterThrottle::end_lap(io::Duration time) {
   stretch_.reset();
   stretches_.time_for_others = {};
   if (time <= longest_short_lap) stretches_.setbacks = stretches_.setbacks_without_bulk_work = 0;
-  if (time - laps_.time_for_others >= longest_lap_beside_bulk_work) hold_bulk_writers();
+  const io::Duration own_time = time - laps_.time_for_others;
+  foresee_next_lap(time, own_time);
+  if (own_time >= longest_lap_beside_bulk_work) hold_bulk_writers();
   judge(laps_, time);
   if (time <= longest_short_lap && !is_about_to_end()) {  // WT1, WT4.
     has_priority_ = false;
@@ -75,6 +79,16 @@ void WriterThrottle::end_lap(io::Duration time) {
     pause_for_a_row_ = {};
   }
   if (!holds_bulk_writers_) feed_.let_writers_go();
+}
+
+// WT10. The time for which the bulk writers were held does not count as theirs.
+void WriterThrottle::foresee_next_lap(io::Duration time, io::Duration own_time) {
+  const io::Duration held = holds_bulk_writers_ ? time : std::max(own_time - long_lap_, io::Duration::zero());
+  bulk_writers_start_ = lap_start_ + held;
+  long_lap_ = longest_lap_beside_bulk_work;
+  if (!std::exchange(lap_has_bulk_work_, false) || own_time <= time_of_bulk_writers_) return;
+  const double share = io::to_seconds(time_of_bulk_writers_) / io::to_seconds(own_time);
+  long_lap_ = std::max(std::chrono::duration_cast<io::Duration>(long_lap_ * share), shortest_long_lap);
 }
 
 void WriterThrottle::begin_rounds() {

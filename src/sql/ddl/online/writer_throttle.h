@@ -17,6 +17,8 @@
 //        or the last step that was mostly of it.
 //   WT9. Before anybody is made to pause, the build stops giving way for the CPU. Otherwise thirty reports
 //        would leave it a thirtieth of a worker, and would also take all that the paused payments leave.
+//  WT10. A lap may take many times as long as the bulk writers took to commit what it takes in. The next is
+//        then long for them as many times sooner, or one second of theirs could be minutes of the build's.
 #pragma once
 
 #include <atomic>
@@ -49,6 +51,9 @@ class WriterThrottle {
   void note_failed_attempt();
 
  private:
+  // A feed that lags reads each row as of a moment long past, and so gets slower the more it lags.
+  static constexpr io::Duration longest_lap_beside_bulk_work = std::chrono::seconds(1);
+
   // Of the laps, of the stretches of long laps, or of the rounds.
   struct Trend {
     io::Duration previous{};
@@ -67,6 +72,7 @@ class WriterThrottle {
 
   // These need the latch.
   void hold_bulk_writers();
+  void foresee_next_lap(io::Duration time, io::Duration own_time);
   void judge(Trend& trend, io::Duration time);
   void judge(Trend& trend, io::Duration time, bool is_setback);
   bool is_about_to_end() const { return io::now() < about_to_end_until_; }
@@ -77,8 +83,13 @@ class WriterThrottle {
   Trend stretches_;
   Trend rounds_;
   io::Instant lap_start_;
+  io::Duration long_lap_ = longest_lap_beside_bulk_work;  // WT10.
+  // How long the bulk writers had for what this lap takes in, and from when they have run for the next.
+  io::Duration time_of_bulk_writers_{};
+  io::Instant bulk_writers_start_ = io::now();
   std::optional<Stretch> stretch_;
   uint64_t steps_of_bulk_work_ = 0;
+  bool lap_has_bulk_work_ = false;
   std::atomic<bool> has_priority_ = false;
   bool holds_bulk_writers_ = false;
   io::Duration pause_for_a_row_{};

@@ -187,6 +187,31 @@ TEST_F(LongLap, PaymentsPauseBeforeItEndsButOnlyIfTheFeedFallsFurtherBehind) {
   });
 }
 
+TEST_F(LongLap, BulkWritersAreHeldTheSoonerTheMoreTheyOutrunIt) {
+  tell([&] {
+    // The first lap takes in 10 ms of the writers, and the batch comes 60 ms into the second.
+    const auto batch_after_a_lap_of = [&](io::Duration time, bool is_bulk_work) {
+      txn::Client builder = client();
+      ChangeFeed feed = must(builder.start().follow_tree(first_tree));
+      WriterThrottle throttle(feed);
+      CHECK_OK(io::sleep_for(10ms));
+      throttle.begin_lap();
+      throttle.note_step(1 * MiB);
+      CHECK_OK(io::sleep_for(time));
+      if (is_bulk_work) throttle.note_step_of_bulk_work();
+      throttle.end_lap(time);
+
+      throttle.begin_lap();
+      throttle.note_step(1 * MiB);
+      CHECK_OK(io::sleep_for(60ms));
+      return time_of_a_batch();
+    };
+    EXPECT_GT(batch_after_a_lap_of(200ms, /*is_bulk_work=*/true), 1s);
+    EXPECT_LT(batch_after_a_lap_of(100ms, /*is_bulk_work=*/true), 10ms);
+    EXPECT_LT(batch_after_a_lap_of(200ms, /*is_bulk_work=*/false), 10ms);
+  });
+}
+
 TEST_F(LongLap, PaymentsDoNotPauseForABatchThatItTakesInUnlessThatGoesOnAndOn) {
   tell([&] {
     txn::Client builder = client();
