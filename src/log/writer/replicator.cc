@@ -75,17 +75,22 @@ Replicator::Replicator(io::Environment& environment, WriterOptions options, Mand
   tasks_.spawn([this] { keep_time(); });
 }
 
-// So that a restore can reach any time up to a clean stop.
-void Replicator::write_last_tick() {
-  if (!space_ || !tail_.failure().ok()) return;
-  const io::Deadline deadline = io::after(2 * options_.timing.heartbeat);
+// So that a restore can reach any time up to a clean stop. If it gives up, the tick before is the last.
+void Replicator::write_last_tick(io::Duration patience) {
+  const io::Deadline deadline = io::after(patience);
+  const auto is_hopeless = [this] {
+    return !tail_.failure().ok() || !tracker_.membership().majority(
+                                        [&](const io::Address& node) { return tracker_.is_connected(node); });
+  };
+  const auto await = [&](io::Deadline until, auto is_so) {
+    return reported_.wait_until(until, [&] { return is_so() || is_hopeless(); }).ok() && !is_hopeless();
+  };
+  if (!await(deadline, [&] { return space_.has_value(); })) return;
   tail_.tick_if_older_than({});
-  tail_.wait_durable(tail_.end(), deadline).ignore();  // Then the tick before is the last.
+  if (!await(deadline, [&, end = tail_.end()] { return tail_.durable() >= end; })) return;
   // A report that crosses our hanging up resets the connection, and the lease is then not taken back.
-  reported_
-      .wait_until(std::min(deadline, io::after(options_.timing.heartbeat / 5)),
-                  [&] { return tracker_.slowest_at_work(io::now()) >= tracker_.released(); })
-      .ignore();
+  await(std::min(deadline, io::after(patience / 10)),
+        [&] { return tracker_.slowest_at_work(io::now()) >= tracker_.released(); });
 }
 
 void Replicator::resign() {

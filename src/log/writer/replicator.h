@@ -24,7 +24,9 @@ class Replicator {
 
   // Fails the Tail, hands the lease back and hangs up. It may be called again.
   void resign();
-  void write_last_tick();
+  // It waits only while a majority of the keepers is connected.
+  void write_last_tick(io::Duration patience);
+  io::Duration heartbeat() const { return options_.timing.heartbeat; }
 
   // Commits the marker, and waits out earlier leases. Fails as a conflict if the inherited log can no
   // longer be had: a new election will then choose another.

@@ -44,14 +44,17 @@ Writer::~Writer() {
   io::run_task(environment_, worker_, [&] { replicator_.reset(); });
 }
 
-// A node that is being stopped calls it in a cancelled task.
+// A node that is being stopped calls it in a cancelled task. Then there may be no successor, whose first tick
+// would do as well, so it outwaits keepers that are slow.
 void Writer::resign() {
+  constexpr io::Duration patience_at_a_stop = std::chrono::seconds(3);
+  const io::Duration patience = io::is_cancelled() ? patience_at_a_stop : 2 * replicator_->heartbeat();
   io::Wakeup resigned;
   io::TaskGroup task(environment_);
   task.spawn_on(
       worker_,
       [&] {
-        replicator_->write_last_tick();
+        replicator_->write_last_tick(patience);
         replicator_->resign();
         resigned.wake();
       },

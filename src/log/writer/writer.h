@@ -45,7 +45,8 @@ class Writer {
   ~Writer();  // Resigns.
 
   // Writes a last tick, fails the Tail for good, and hands the lease back so that a successor need not wait
-  // for it. It waits two heartbeats at most for the keepers, and for no user of the Tail, which stays valid.
+  // for it. It waits two heartbeats at most for the keepers, or some seconds if the calling task is cancelled.
+  // It waits for no user of the Tail, which stays valid.
   void resign();
 
   Epoch epoch() const;

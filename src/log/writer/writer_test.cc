@@ -300,6 +300,52 @@ TEST_F(Lease, IsHandedBackByAWriterThatResignsWhileItsTailIsStillInUse) {
   });
 }
 
+// Stops the writer as its node's end does, and returns how long that took.
+io::Duration stop_with_the_node(SimulatedPrimary& primary) {
+  const io::Instant start = io::now();
+  io::TaskGroup node(primary.machine());
+  node.spawn(
+      [&] {
+        io::sleep_until(io::no_deadline).ignore();
+        primary.writer().resign();
+      },
+      io::StackSize::large);
+  io::yield();
+  node.cancel_and_join();
+  return io::now() - start;
+}
+
+TEST_F(Commit, TheLastTickOfANodeThatStopsOutwaitsKeepersThatStall) {
+  run([&](SimulatedKeepers& keepers) {
+    for (const io::Duration stalled_before : {0ms, 500ms}) {  // The second outlasts the lease.
+      SimulatedPrimary& primary = keepers.elect();
+      ASSERT_OK(primary.commit("last"));
+      for (size_t node = 0; node < 3; ++node) keepers.node(node).machine.pause();
+      pass(stalled_before);
+      const Lsn end = primary.writer().tail().end();
+      io::TaskGroup thaw(primary.machine());
+      thaw.spawn([&] {
+        pass(200ms);
+        for (size_t node = 0; node < 3; ++node) keepers.node(node).machine.resume();
+      });
+      stop_with_the_node(primary);
+      thaw.join();
+      EXPECT_GT(primary.writer().tail().durable(), end);
+      EXPECT_EQ(primary.writer().tail().durable(), primary.writer().tail().end());
+    }
+  });
+}
+
+TEST_F(Commit, ANodeThatStopsDoesNotWaitForKeepersThatAreGone) {
+  run([&](SimulatedKeepers& keepers) {
+    SimulatedPrimary& primary = keepers.elect();
+    keepers.crash(1);
+    keepers.crash(2);
+    pass(2s);
+    EXPECT_LT(stop_with_the_node(primary), 10ms);
+  });
+}
+
 TEST_F(Lease, OutlivesItsConnectionsThoughTheLogIsSoonCalledVacant) {
   run([&](SimulatedKeepers& keepers) {
     SimulatedPrimary& first = keepers.elect();
