@@ -96,6 +96,12 @@ cluster-check: programs
 timing-test: programs
 	$(PYTEST) -m timing
 
+# A search for tests that fail by chance: see CONTRIBUTING.md.
+PAUSE ?= 0.3
+.PHONY: paused-test
+paused-test: programs
+	$(PYTEST) -m 'not timing' --pause-nodes $(PAUSE) --pause-seed $${PAUSE_SEED:-1}
+
 # 100,000 seeds of the whole cluster: see test/simulation/README.md.
 FIRST_SEED ?= 1
 SEEDS ?= 100000

@@ -1,14 +1,23 @@
 import contextlib
+import os
 import shutil
 
 import pytest
 
 from harness import Cluster
 from harness.marks import expect_known_bugs
+from harness.pauses import Pauses
 from harness.schedule import LongestFirst, mark_as_listed
 
 
+def pytest_addoption(parser):
+    parser.addoption("--pause-nodes", type=float, metavar="SECONDS", help="pause the tests' nodes at random, each time for up to so long")
+    parser.addoption("--pause-seed", default="1", help="for those pauses")
+
+
 def pytest_configure(config):
+    if hasattr(config, "workerinput"):
+        os.setsid()  # Or its clients would share one session's part of the processor with all compilers: see start_node.
     config.addinivalue_line("markers", "known_bug: see harness/marks.py")
     config.addinivalue_line("markers", "timing: may fail on a busy machine, so `make test` runs it apart from the load")
     config.addinivalue_line("markers", "slow: takes more than a few seconds, so `make check` leaves it out")
@@ -21,6 +30,18 @@ def pytest_itemcollected(item):
 
 def pytest_xdist_make_scheduler(config, log):
     return LongestFirst(config, log) if config.getvalue("dist") == "load" else None
+
+
+@pytest.fixture(scope="session")
+def pauses(pytestconfig):
+    longest_s = pytestconfig.getoption("--pause-nodes")
+    return longest_s and Pauses(longest_s)
+
+
+@pytest.fixture(autouse=True)
+def paused_at_random(request, pauses):
+    with pauses.going_on(request.config.getoption("--pause-seed") + request.node.nodeid) if pauses else contextlib.nullcontext():
+        yield
 
 
 @pytest.fixture

@@ -9,6 +9,8 @@ import time
 import urllib.request
 from typing import Callable
 
+from harness.processes import start_node
+
 from .connection import Connection, Lost
 from .network import ADDRESSES, Network
 from .shell import shell
@@ -45,7 +47,7 @@ class Node:
     def start(self, *flags):
         if self.process is None:
             with open(self.log, "a") as log:
-                self.process = subprocess.Popen([*self.host.prefix, *map(str, self.command), *flags], stdout=log, stderr=log)
+                self.process = start_node([*self.host.prefix, *map(str, self.command), *flags], stdout=log, stderr=log)
 
     def signal(self, number):
         if self.process:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psycopg
 
+from . import pauses
 from .ports import PortBlock
 from .waiting import eventually
 
@@ -54,6 +55,7 @@ class Cluster:
             self._flags.setdefault("gateway_workers", 2)
         self.directory = Path(tempfile.mkdtemp(prefix="spillway-test-"))
         self.dsn = None
+        pauses.owners.add(self)
 
     def __enter__(self):
         try:
@@ -104,6 +106,17 @@ class Cluster:
 
     def signal(self, name, number):
         os.kill(int((self.directory / "run" / f"{name}.pid").read_text()), number)
+
+    def node_pids(self):
+        """Of those that are running. A pid file outlasts its node, whose number may have gone to another process."""
+        pids = []
+        with contextlib.suppress(FileNotFoundError):
+            for pid_file in self.directory.glob("run/*.pid"):
+                with contextlib.suppress(OSError, ValueError):
+                    pid = int(pid_file.read_text())
+                    if any(file.readlink() == pid_file for file in Path(f"/proc/{pid}/fd").iterdir()):
+                        pids.append(pid)
+        return pids
 
     def kill(self, name):
         self.signal(name, signal.SIGKILL)

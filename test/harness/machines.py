@@ -2,12 +2,13 @@
 import json
 import os
 import socket
-import subprocess
 
 import psycopg
 
+from . import pauses
 from .cluster import SPILLWAY, read_metrics, run_spillway
 from .ports import PortBlock
+from .processes import start_node
 from .texts import noise
 from .waiting import eventually
 
@@ -18,6 +19,7 @@ class Machines:
     def __init__(self, directory, cleanup):
         self.directory, self._cleanup, self._ports = directory, cleanup, cleanup.enter_context(PortBlock())
         self.config, self.processes = directory / "spillway.toml", {}
+        pauses.owners.add(self)
         self.servers = "spillway://" + self.addresses(SERVERS)
         run_spillway("credentials", "--to", directory / "keys")
         self.choose_cluster_id()
@@ -83,6 +85,9 @@ class Machines:
             self.start("storage", number, *(["--keepers", self.addresses(KEEPERS)] if number in stores else []))
         self.start("database", DATABASE, "--clients", self.address(DATABASE, 2))
 
+    def node_pids(self):
+        return [process.pid for process in list(self.processes.values()) if process.returncode is None]
+
     def kill(self, *numbers):
         for number in numbers:
             self.processes[number].kill()
@@ -116,7 +121,7 @@ class Machines:
         return [role, "--config", self.config, "--listen", self.address(number), "--dir", self.disk(number), *flags]
 
     def _start(self, number, words):
-        self.processes[number] = process = self._cleanup.enter_context(subprocess.Popen(words))
+        self.processes[number] = process = self._cleanup.enter_context(start_node(words))
         self._cleanup.callback(process.kill)
 
 

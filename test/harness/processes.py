@@ -5,6 +5,7 @@ import os
 import re
 import resource
 import signal
+import subprocess
 from pathlib import Path
 
 
@@ -12,6 +13,12 @@ def allow_many_connections():
     """Lets this process, and those that it starts, open as many files as the system permits."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
+def start_node(words, **options):
+    """In a session of its own, as `spillway up` does. Linux may share the processor out by session first, and by thread only
+    within each. A node in the session of `make test` would then weigh a hundredth of one that has its own."""
+    return subprocess.Popen(words, **{"start_new_session": True} | options)
 
 
 def is_running(pid):

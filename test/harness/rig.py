@@ -11,8 +11,10 @@ from pathlib import Path
 
 import psycopg
 
+from . import pauses
 from .cluster import SPILLWAY, read_metrics, run_spillway
 from .ports import PortBlock
+from .processes import start_node
 from .waiting import eventually
 
 _CLONE_NEWNET, _FIRST_GROUP = 0x40000000, 47000
@@ -45,11 +47,13 @@ def filter_packets(on_departure, on_arrival=""):
 class Rig:
     """Node N listens on 127.0.1.N, and has the default name, such as storage-127.0.1.2."""
 
-    def __init__(self):
+    def __init__(self, shares_session=False):
+        self._shares_session = shares_session  # With the test, so that priorities count between their processes.
         self.directory = Path(tempfile.mkdtemp(prefix="spillway-test-"))
         self._ports, self._id = PortBlock(), os.urandom(8).hex()
         self._commands, self.processes, self.data = {}, {}, {}
         self.access = ["--cluster", self._id, "--etcd", self.address(99)]
+        pauses.owners.add(self)
 
     def __enter__(self):
         self._commands[99] = ["etcd", "--data-dir", self.directory / "etcd", "--logger=zap", "--log-level=error",
@@ -89,8 +93,11 @@ class Rig:
 
     def start(self, number, *flags):
         with open(self.directory / f"{number}.log", "a") as log:  # The group tells Rig.cut who has sent a packet.
-            self.processes[number] = subprocess.Popen([*self._commands[number], *flags], stderr=log,
-                                                      group=_FIRST_GROUP + number if os.geteuid() == 0 else None)
+            self.processes[number] = start_node([*self._commands[number], *flags], stderr=log, start_new_session=not self._shares_session,
+                                                group=_FIRST_GROUP + number if os.geteuid() == 0 else None)
+
+    def node_pids(self):
+        return [process.pid for process in list(self.processes.values()) if process.returncode is None]
 
     def kill(self, number, how=signal.SIGKILL):
         process = self.processes.pop(number)
