@@ -10,6 +10,7 @@ import pytest
 
 from harness import eventually, read_metrics
 from harness.background import Background
+from harness.cluster import SMALL
 from harness.rig import Rig
 from harness.writers import Writers
 
@@ -26,6 +27,12 @@ def stuttering(node, running_s=0.01, stopped_s=0.09):
     stutterer = Background(stutter)
     with stutterer:
         yield
+
+
+def is_on_trial(node):
+    """An idle node has no other reason to keep all its workers awake."""
+    states = [(thread / "stat").read_text().rpartition(")")[2].split()[0] for thread in Path(f"/proc/{node['pid']}/task").iterdir()]
+    return states.count("R") >= SMALL["database_workers"]
 
 
 def trouble_of(cluster, node):
@@ -100,10 +107,10 @@ def test_it_is_replaced_by_a_standby_that_has_crawled_and_recovered(start_cluste
 
 
 def test_so_is_one_whose_log_writer_alone_gets_too_little_of_its_core(tmp_path):
-    """`spillway up` would give the node a session of its own, and the kernel may weigh priorities only within one."""
+    """The kernel may weigh priorities only within one session."""
     primary, standby, core = 11, 12, {max(os.sched_getaffinity(0))}
     (script := tmp_path / "pay.sql").write_text("INSERT INTO entry (amount) VALUES (1)")
-    with Rig() as rig, contextlib.ExitStack() as cleanup:
+    with Rig(shares_session=True) as rig, contextlib.ExitStack() as cleanup:
         rig.add_keepers([1, 2, 3], "--log-limit", "256MiB")
         rig.add_database(primary, cache="64MiB")
         rig.sql_somewhere([primary], "CREATE TABLE entry (id bigserial PRIMARY KEY, amount int)")
@@ -131,6 +138,37 @@ def test_it_stays_if_the_standby_is_as_slow(start_cluster):
         eventually(lambda: "crawls" in trouble_of(cluster, primary) and "crawls" in trouble_of(cluster, standby))
         time.sleep(10)
         assert cluster.status()["epoch"] == epoch
+
+
+def test_it_stays_if_both_are_slow_and_fast_at_the_same_times(start_cluster):
+    """As on a busy machine that they share. Whenever the standby is on trial, the load happens to be gone."""
+    cluster = start_cluster()
+    primary, standby, epoch = cluster.primary(), cluster.nodes("standby")[0], cluster.status()["epoch"]
+
+    def stutter_between_trials():
+        while not stutterer.stopping.is_set():
+            if is_on_trial(standby):
+                time.sleep(0.01)
+                continue
+            os.kill(primary["pid"], signal.SIGSTOP)
+            time.sleep(0.09)
+            os.kill(primary["pid"], signal.SIGCONT)
+            time.sleep(0.005)
+
+    with (stutterer := Background(stutter_between_trials)):
+        eventually(lambda: "crawls" in trouble_of(cluster, primary))
+        time.sleep(8)
+    assert cluster.status()["epoch"] == epoch
+
+
+def test_status_names_a_crawl_beside_the_other_trouble(start_cluster):
+    cluster = start_cluster()
+    standby = cluster.nodes("standby")[0]
+    for node in cluster.nodes("storage"):
+        cluster.kill(node["name"])
+    with stuttering(standby):
+        trouble = eventually(lambda: "crawls" in (trouble := trouble_of(cluster, standby)) and trouble)
+    assert "cannot reach the storage nodes" in trouble
 
 
 def test_load_alone_replaces_nobody(start_cluster):

@@ -12,7 +12,7 @@ from harness.rig import private_network
 REQUEST, FRAME_HEADER_BYTES = b'"kind":"verify",', 16
 REQUEST_OFFSET = FRAME_HEADER_BYTES + len(
     b'{"archive":"","condition":{"has_stranded_callers":false,"idle_s":0.0,"is_warm":false,"mean_loss":0.0,"missing_pool_pages":0,'
-    b'"pool_pages":0,"processor_share":1.0,"reaches_pages":true,"resends_early":true,"typical_loss":0.0},"consent":0,')
+    b'"pool_pages":0,"processor":{"least":1.0,"mean":1.0},"reaches_pages":true,"resends_early":true,"typical_loss":0.0},"consent":0,')
 
 
 def nft(commands):

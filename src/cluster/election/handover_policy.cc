@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "cluster/election/processor_watch.h"
 
 namespace spillway::cluster {
 namespace {
@@ -29,11 +28,17 @@ constexpr io::Duration shortest_good_term = 3s;
 constexpr io::Duration good_time_for_a_point = 20s;
 constexpr io::Duration good_time_for_all_points = 1min;
 
+// Like is compared with like. On a busy machine one of several threads often gets a third of the others' mean.
+bool is_outrun(const ProcessorShares& primary, const ProcessorShares& standby) {
+  return (primary.mean < ProcessorShares::crawling_mean &&
+          standby.mean >= least_gain_of_processor * primary.mean) ||
+         (primary.least < ProcessorShares::starved_worker &&
+          standby.least >= least_gain_of_processor * primary.least);
+}
+
 }  // namespace
 
 bool Condition::is_deserted() const { return idle_s >= idle_s_when_deserted; }
-
-bool Condition::crawls() const { return processor_share < ProcessorWatch::crawling_share; }
 
 bool Condition::loses_packets() const {
   return typical_loss >= (resends_early ? bearable_loss_with_early_resends : bearable_loss);
@@ -43,8 +48,7 @@ std::optional<Grounds> find_grounds(const Condition& primary, const Condition& s
   if (!primary.reaches_pages) return Grounds::pages;
   if (primary.is_deserted() && standby.has_stranded_callers) return Grounds::clients;
   if (standby.crawls()) return std::nullopt;
-  if (primary.crawls() && standby.processor_share >= least_gain_of_processor * primary.processor_share)
-    return Grounds::processor;
+  if (is_outrun(primary.processor, standby.processor)) return Grounds::processor;
   if (!standby.is_warm || standby.lacks_pool()) return std::nullopt;
   if (primary.lacks_pool() && standby.pool_pages > least_gain_of_pool * primary.pool_pages)
     return Grounds::pool;
@@ -62,7 +66,7 @@ std::string describe(Grounds grounds, const Condition& primary, const Condition&
       return "has no clients, while those that call the standby are turned away";
     case Grounds::processor:
       return fmt::format("gets {:.0f}% of the processor time that it asks for, against the standby's {:.0f}%",
-                         100 * primary.processor_share, 100 * standby.processor_share);
+                         100 * primary.processor.worst(), 100 * standby.processor.mean);
     case Grounds::pool:
       return fmt::format("reaches {} pages on its memory nodes, against the standby's {}", primary.pool_pages,
                          standby.pool_pages);

@@ -12,17 +12,20 @@
 #include <optional>
 #include <string>
 
+#include "cluster/election/processor_watch.h"
 #include "cluster/json.h"
 #include "io/tasks/clock.h"
 
 namespace spillway::cluster {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProcessorShares, mean, least)
 
 // How well a database node serves, or would.
 struct Condition {
   bool reaches_pages = true;  // Of a primary. A standby shows that by its Fitness.
   double idle_s = 0;          // Of a primary that may be cut off from its clients: since it last had one.
   bool has_stranded_callers = false;  // Of a standby: some have proved themselves to it in that time.
-  double processor_share = 1;         // By a trial, if it has held one.
+  ProcessorShares processor;          // By a trial, if it has held one.
   bool is_warm = false;               // Of a standby.
   uint64_t pool_pages = 0;            // On those of its memory nodes that answer.
   uint64_t missing_pool_pages = 0;
@@ -31,7 +34,7 @@ struct Condition {
   bool resends_early = true;
 
   bool is_deserted() const;
-  bool crawls() const;
+  bool crawls() const { return processor.crawls(); }
   // Clearly over half, so that one of two nodes does not count by chance.
   bool lacks_pool() const { return 2 * missing_pool_pages > 3 * pool_pages; }
   bool loses_packets() const;
@@ -42,7 +45,7 @@ struct Condition {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Condition, reaches_pages, idle_s, has_stranded_callers,
-                                                processor_share, is_warm, pool_pages, missing_pool_pages,
+                                                processor, is_warm, pool_pages, missing_pool_pages,
                                                 typical_loss, mean_loss, resends_early)
 
 // In the order of their weight.

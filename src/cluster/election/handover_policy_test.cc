@@ -18,7 +18,7 @@ Condition but(Value Condition::* field, std::type_identity_t<Value> value, Condi
   return condition;
 }
 
-Condition with_share(double share) { return but(&Condition::processor_share, share); }
+Condition with_share(double share) { return but(&Condition::processor, {share, share}); }
 Condition with_loss(double loss) {
   return but(&Condition::typical_loss, loss, but(&Condition::mean_loss, loss));
 }
@@ -31,6 +31,12 @@ TEST(Grounds, APrimaryThatCrawlsStaysBesideAStandbyThatIsSlowToo) {
   EXPECT_EQ(find_grounds(with_share(0.24), with_share(0.6)), std::nullopt);
   EXPECT_EQ(find_grounds(with_share(0.05), but(&Condition::is_warm, false, with_share(0.4))),
             Grounds::processor);
+}
+
+TEST(Grounds, AStarvedWorkerIsComparedWithTheStandbysSlowest) {
+  const Condition primary = but(&Condition::processor, {.mean = 0.3, .least = 0.12});
+  EXPECT_EQ(find_grounds(primary, but(&Condition::processor, {.mean = 0.4, .least = 0.2})), std::nullopt);
+  EXPECT_EQ(find_grounds(primary, with_share(0.4)), Grounds::processor);
 }
 
 TEST(Grounds, ALostPoolTakesAWarmStandbyWithFarMorePages) {
@@ -61,7 +67,7 @@ TEST(Grounds, NoTwoNodesEachOutdoTheOther) {
     for (const uint64_t pages : {0, 300, 600, 1000}) {
       for (const double loss : {0.0, 0.01, 0.03, 0.2}) {
         Condition& condition = conditions.emplace_back(with_pool(pages));
-        condition.processor_share = share;
+        condition.processor = {share, share};
         condition.typical_loss = condition.mean_loss = loss;
       }
     }

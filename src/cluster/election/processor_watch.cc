@@ -20,8 +20,6 @@ constexpr io::Duration shortest_nap = 25ms;
 constexpr io::Duration longest_nap = 75ms;
 constexpr io::Duration late_timer = 2ms;
 constexpr double suspicious_punctuality = 0.5;
-// One thread's share varies more on a busy machine than the mean of many.
-constexpr double starved_share = 0.15;
 constexpr size_t crawls_to_report = 2;
 
 io::Duration read_clock(clockid_t clock) {
@@ -91,21 +89,21 @@ bool ProcessorWatch::is_suspect() const {
   const Observation seen = observe();
   // It was frozen, and has better things to do now than to stand trial.
   if (io::now() - start > 2 * observation_time) return false;
-  return (seen.workers.punctual < suspicious_punctuality && seen.workers.running < crawling_share) ||
+  return (seen.workers.punctual < suspicious_punctuality &&
+          seen.workers.running < ProcessorShares::crawling_mean) ||
          std::ranges::any_of(seen.each, [](const Shares& one) {
-           return one.punctual < suspicious_punctuality && one.running < starved_share;
+           return one.punctual < suspicious_punctuality && one.running < ProcessorShares::starved_worker;
          });
 }
 
-std::optional<double> ProcessorWatch::watch() {
-  const double share = crawls_in_a_row_ == 1 || is_suspect() ? hold_trial() : 1;
-  const bool crawls = share < crawling_share;
-  if (crawls) last_share_ = share;
-  crawls_in_a_row_ = crawls ? crawls_in_a_row_ + 1 : 0;
-  return crawls ? std::optional(share) : std::nullopt;
+std::optional<ProcessorShares> ProcessorWatch::watch() {
+  const ProcessorShares shares = crawls_in_a_row_ == 1 || is_suspect() ? hold_trial() : ProcessorShares();
+  if (shares.crawls()) last_share_ = shares.worst();
+  crawls_in_a_row_ = shares.crawls() ? crawls_in_a_row_ + 1 : 0;
+  return shares.crawls() ? std::optional(shares) : std::nullopt;
 }
 
-double ProcessorWatch::hold_trial() {
+ProcessorShares ProcessorWatch::hold_trial() {
   for (size_t index = 0; index < workers_.size() && !io::clock_is_virtual(); ++index) {
     tasks_.spawn_on(worker_at(index), [end = io::after(observation_time)] {
       // It queues behind long work and short work in turn. As either alone, it would take that one's share.
@@ -116,11 +114,9 @@ double ProcessorWatch::hold_trial() {
     });
   }
   const Observation seen = observe();
-  double share = seen.workers.running;
-  for (const Shares& one : seen.each) {
-    if (one.running < starved_share) share = std::min(share, one.running);
-  }
-  return share;
+  ProcessorShares shares{seen.workers.running, seen.workers.running};
+  for (const Shares& one : seen.each) shares.least = std::min(shares.least, one.running);
+  return shares;
 }
 
 std::string ProcessorWatch::trouble() const {

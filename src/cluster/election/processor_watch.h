@@ -20,18 +20,30 @@
 
 namespace spillway::cluster {
 
+// The share of a trial's time in which the workers ran.
+struct ProcessorShares {
+  static constexpr double crawling_mean = 0.25;
+  // One thread's share varies more on a busy machine than the mean of many.
+  static constexpr double starved_worker = 0.15;
+
+  double mean = 1;
+  double least = 1;  // PW4.
+
+  bool crawls() const { return mean < crawling_mean || least < starved_worker; }
+  // The figure by which it crawls.
+  double worst() const { return mean < crawling_mean ? mean : least; }
+};
+
 class ProcessorWatch {
  public:
-  static constexpr double crawling_share = 0.25;
-
   // A simulated machine has no processor. Its trials end as `simulated_share` says, or well if that is empty.
   ProcessorWatch(io::Environment& environment, std::function<double()> simulated_share);
 
   // Takes a second, or two if there is a suspicion. If the node crawls, returns the outcome of the trial.
-  std::optional<double> watch();
-  // Keeps every worker awake for a second, and returns the share of that time in which they ran. It means the
-  // same on a loaded primary and on an idle standby. Other tasks go first.
-  double hold_trial();
+  std::optional<ProcessorShares> watch();
+  // Keeps every worker awake for a second. The outcome means the same on a loaded primary and on an idle standby.
+  // Other tasks go first.
+  ProcessorShares hold_trial();
 
   // Empty unless it has crawled several times in a row.
   std::string trouble() const;

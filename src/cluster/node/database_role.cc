@@ -97,11 +97,12 @@ class DatabaseRole final : public Role {
     if (primary_ && status.trouble.empty()) status.trouble = clients_->trouble();
     if (!primary_ && status.trouble.empty() && callers_->are_stranded())
       status.trouble = "turns away clients that do not reach the primary";
-    // Lost packets also look like late keepers, or slow storage.
-    if (std::string trouble = guard_.trouble(); !trouble.empty())
+    // A crawl or lost packets may explain the rest, but may as well come on top of what needs the operator.
+    for (const std::string& trouble : {guard_.crawl(), guard_.trouble()}) {
+      if (trouble.empty()) continue;
       status.trouble =
           status.trouble.empty() ? trouble : fmt::format("{}. It also {}", status.trouble, trouble);
-    if (std::string crawl = guard_.crawl(); !crawl.empty()) status.trouble = std::move(crawl);
+    }
     status.handover = guard_.last_handover();
     status.recollection = watcher_.recollection();
     status.removed_nodes = watcher_.roster().removed_names();

@@ -67,12 +67,12 @@ std::string HandoverGuard::stand_trial(Condition own, const Condition& primary) 
   add_links(own);
   if (primary.crawls() || (io::now() >= trial_counts_until_ && find_grounds(primary, own))) {
     lock.unlock();
-    const double share = processor_.hold_trial();
+    const ProcessorShares shares = processor_.hold_trial();
     lock.lock();
-    share_in_last_trial_ = share;
+    last_trial_ = shares;
     if (!io::is_cancelled()) trial_counts_until_ = io::after(life_of_a_trial);
   }
-  own.processor_share = share_in_last_trial_;
+  own.processor = last_trial_;
   return to_text(own);
 }
 
@@ -95,12 +95,12 @@ void HandoverGuard::report(MetricsVisitor& visitor) const {
   losses_.report(visitor);
 }
 
-// While it crawls, each round follows a trial of its own. So the standbys' trials do not compete with that.
+// While it crawls, each round follows a trial of its own.
 void HandoverGuard::watch_processor() {
   while (!io::is_cancelled()) {
-    const std::optional<double> share = processor_.watch();
-    crawls_ = share.has_value();
-    if (share) hold_round(*share);
+    const std::optional<ProcessorShares> shares = processor_.watch();
+    crawls_ = shares.has_value();
+    if (shares) hold_round(*shares);
   }
 }
 
@@ -114,7 +114,7 @@ void HandoverGuard::watch_the_rest() {
     }
   });
   while (io::sleep_for(time_between_rounds).ok()) {
-    if (!crawls_) hold_round(/*processor_share=*/1);
+    if (!crawls_) hold_round({});
   }
 }
 
@@ -124,14 +124,14 @@ void HandoverGuard::add_links(Condition& condition) const {
   condition.resends_early = environment_.network().can_resend_early();
 }
 
-void HandoverGuard::hold_round(double processor_share) {
+void HandoverGuard::hold_round(ProcessorShares processor) {
   const std::lock_guard one_at_a_time(round_);
   const io::Instant began = io::now();
   std::unique_lock lock(latch_);
   if (!term_) return;
   const uint64_t term = term_->number;
   Condition own = term_->condition;
-  own.processor_share = processor_share;
+  own.processor = processor;
   add_links(own);
   std::vector<NodeRecord> standbys = own.is_impaired() ? term_->standbys : std::vector<NodeRecord>();
   lock.unlock();
@@ -160,16 +160,24 @@ std::optional<HandoverGuard::Challenge> HandoverGuard::find_challenger(const Con
                                                                        std::vector<NodeRecord> standbys) {
   std::ranges::partition(standbys, [&](const NodeRecord& node) { return node.name == challenger_.name; });
   for (const NodeRecord& node : standbys) {
-    const Result<std::string> answer =
-        ask(node, {.kind = ControlKind::trial, .condition = own}, trial_time_limit);
-    const Result<Condition> theirs =
-        answer.ok() ? parse_json<Condition>(*answer, "condition") : answer.status();
-    const std::optional<Grounds> grounds = theirs.ok() ? find_grounds(own, *theirs) : std::nullopt;
+    Condition ours = own;
+    const Result<Condition> theirs = ask_for_trial(node, ours);
+    const std::optional<Grounds> grounds = theirs.ok() ? find_grounds(ours, *theirs) : std::nullopt;
     if (!grounds || !ask(node, {.kind = ControlKind::probe}, trial_time_limit).ok()) continue;
     challenger_ = node;
-    return Challenge{*grounds, describe(*grounds, own, *theirs)};
+    return Challenge{*grounds, describe(*grounds, ours, *theirs)};
   }
   return std::nullopt;
+}
+
+Result<Condition> HandoverGuard::ask_for_trial(const NodeRecord& standby, Condition& own) {
+  ASSIGN_OR_RETURN(const auto channel, open_control(environment_, cluster_, standby.address));
+  const ControlRequest request{.kind = ControlKind::trial, .successor = standby.name, .condition = own};
+  io::TaskGroup own_trial(environment_);
+  if (own.crawls()) own_trial.spawn([&] { own.processor = processor_.hold_trial(); });
+  ASSIGN_OR_RETURN(const std::string answer, send_request(*channel, request, io::after(trial_time_limit)));
+  own_trial.join();
+  return parse_json<Condition>(answer, "condition");
 }
 
 Result<std::string> HandoverGuard::ask(const NodeRecord& standby, ControlRequest request,

@@ -4,6 +4,8 @@
 //        reserved worker.
 //   HG2. The primary does not step down first: the successor fences it, as in a failover. So it goes on
 //        serving if the successor cannot win after all.
+//   HG3. A primary that crawls stands trial again in the same second as the standby. On a busy machine or host
+//        that both share, one second can be several times as good as the one before.
 #pragma once
 
 #include <functional>
@@ -37,7 +39,7 @@ class HandoverGuard {
   // A standby's answer to ControlKind::trial.
   std::string stand_trial(Condition own, const Condition& primary);
 
-  // Each is the rest of a sentence about this node, or empty. A crawl explains any other trouble.
+  // Each is the rest of a sentence about this node, or empty.
   std::string crawl() const { return processor_.trouble(); }
   std::string trouble() const;
   // Why this node was given the lead, if a guard did that.
@@ -61,8 +63,10 @@ class HandoverGuard {
   void watch_processor();
   void watch_the_rest();
   void add_links(Condition& condition) const;
-  void hold_round(double processor_share);
+  void hold_round(ProcessorShares processor);
   std::optional<Challenge> find_challenger(const Condition& own, std::vector<NodeRecord> standbys);
+  // If this node crawls, `own` gets the outcome of its own trial (HG3).
+  Result<Condition> ask_for_trial(const NodeRecord& standby, Condition& own);
   Result<std::string> ask(const NodeRecord& standby, ControlRequest request, io::Duration limit);
 
   io::Environment& environment_;
@@ -80,7 +84,7 @@ class HandoverGuard {
   std::optional<Term> term_;
   uint64_t terms_ = 0;
   uint64_t handovers_ = 0;
-  double share_in_last_trial_ = 1;
+  ProcessorShares last_trial_;
   io::Instant trial_counts_until_;
   io::TaskGroup tasks_;
 };
