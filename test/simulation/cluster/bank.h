@@ -36,8 +36,10 @@ class Bank {
   bool must_keep_serving() const { return books_.must_keep_serving; }
   // Meanwhile they also make more bulk changes, to fill the log.
   void set_must_keep_serving(bool must, bool has_full_disks = false);
-  void excuse_errors_if(std::function<bool()> is_due) { books_.is_due_to_handover = std::move(is_due); }
-  bool is_error_excused() const { return books_.is_due_to_handover(); }
+  void excuse_errors_if(std::function<bool(Books::ClientError)> is_due) {
+    books_.is_due_to_handover = std::move(is_due);
+  }
+  bool is_excused(Books::ClientError error) const { return books_.is_due_to_handover(error); }
   // Of those that have had no answer yet, on machines that are not frozen.
   Status check_no_call_is_older_than(io::Instant time) const;
   Status check_no_answer_is_overdue() const;  // L2.

@@ -38,7 +38,12 @@ struct Books {
 
   // Nothing is wrong but the Outage, so no read may fail, and a write only for want of room in the log.
   bool must_keep_serving = false;
-  std::function<bool()> is_due_to_handover;  // Asked about an error meanwhile.
+  // Asked about an error meanwhile.
+  struct ClientError {
+    const io::Machine* host = nullptr;  // That of the client's session, unless a gateway chooses it.
+    bool is_farewell = false;           // The host has ended the session, and said that it no longer leads.
+  };
+  std::function<bool(ClientError)> is_due_to_handover;
   const io::Machine* server = nullptr;  // Which led when that began. Another may not know that it is deposed.
   bool has_full_disks = false;
   Throttling throttling;

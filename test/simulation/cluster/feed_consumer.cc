@@ -58,11 +58,8 @@ Status SqlClients::copy_wallets(Session& session) {
   for (const char* statement : {"SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots",
                                 "BEGIN ISOLATION LEVEL REPEATABLE READ"})
     RETURN_IF_ERROR(run(session, statement).status());
-  const Status made = run(session, "CREATE_REPLICATION_SLOT books LOGICAL pgoutput USE_SNAPSHOT", false,
-                          session.has_slot_in_doubt ? "42710" : "none")
-                          .status();
-  session.has_slot_in_doubt = made.is(Code::outcome_unknown) || (session.has_slot_in_doubt && !made.ok());
-  RETURN_IF_ERROR(made);
+  RETURN_IF_ERROR(
+      remake(session, "books", "CREATE_REPLICATION_SLOT books LOGICAL pgoutput USE_SNAPSHOT", "42710"));
   RETURN_IF_ERROR(
       read(session, nobody, "SELECT id, writer, balance FROM wallets; COMMIT", setup_.wallets, &replica)
           .status());

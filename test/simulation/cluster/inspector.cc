@@ -57,18 +57,19 @@ void Inspector::inspect() {
     const auto is_known = [&](NodeMachine* node) { return known_nodes_.contains(node->name()); };
     if (defect_overdue_at(asked_at).empty() && std::ranges::all_of(cluster_.nodes(), is_known)) continue;
     // A node that starts, answers and dies between two looks is not running at either, in the same life.
-    Cluster::Nodes starting = cluster_.nodes();
-    std::erase_if(starting,
-                  [](NodeMachine* node) { return !node->machine().is_up() || node->role() != nullptr; });
+    std::map<std::string, uint64_t> runs_before;
+    for (const NodeMachine* node : cluster_.nodes()) runs_before[node->name()] = node->runs();
     cli::Target::run_on(machine_, cluster_.access(), [&](cli::Target& target) -> Status {
       ASSIGN_OR_RETURN(const cluster::Survey survey, target.survey());
+      for (NodeMachine* node : cluster_.nodes()) {
+        if (node->machine().is_up() || node->runs() == runs_before[node->name()]) continue;
+        std::erase_if(to_be_noticed_at_,
+                      [&](const auto& entry) { return entry.first.starts_with(node->name() + ","); });
+      }
       observe();
       const std::string defect = defect_overdue_at(asked_at);
       if (!defect.empty()) ++tally_["askings of status amid a defect"];
-      const bool may_have_run = std::ranges::any_of(starting, [&](NodeMachine* node) {
-        return !node->machine().is_up() && defect.starts_with(node->name() + ",");
-      });
-      if (!defect.empty() && !may_have_run && survey.health() == cluster::ClusterHealth::healthy)
+      if (!defect.empty() && survey.health() == cluster::ClusterHealth::healthy)
         bank_.model().violate("S1: status says Healthy, but " + defect);
       for (const cluster::Finding& node : survey.nodes) {
         if (survey.is_serving() && node.is_well()) known_nodes_.insert(node.record.name);

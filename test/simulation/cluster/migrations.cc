@@ -30,6 +30,10 @@ constexpr std::string_view changes[] = {
     "WHERE tag < 0; COMMIT; BEGIN; ALTER TABLE entries ADD CONSTRAINT positive CHECK (tag >= 0)",
 };
 
+// Those that one transaction drops and the next makes.
+constexpr std::pair<std::string_view, std::string_view> remade_objects[] = {
+    {"by_tag", "42P07"}, {"by_code", "42P07"}, {"by_sum", "42P07"}, {"positive", "42710"}};
+
 std::string any_write(io::Random& random) {
   const uint64_t id = 2 + random.below(entry_ids - 2);
   const uint64_t tag = random.below(50);
@@ -95,6 +99,10 @@ Status SqlClients::migrate(Session& session) {
   const std::string statements =
       fmt::format("SET default_transaction_isolation = '{}'; BEGIN; {}; {}", any_level(random),
                   changes[random.below(std::size(changes))], random.chance(0.1) ? "ROLLBACK" : "COMMIT");
+  for (const auto& [object, code_if_it_exists] : remade_objects) {
+    if (statements.find(object) != std::string::npos)
+      return remake(session, object, statements, code_if_it_exists, broken_constraint);
+  }
   return run(session, statements, /*only_reads=*/false, broken_constraint).status();
 }
 

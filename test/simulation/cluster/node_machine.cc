@@ -31,6 +31,7 @@ Status NodeMachine::run() {
   ASSIGN_OR_RETURN(auto listener, machine_.network().listen(record().monitor));
   const cluster::Presence presence(machine_, settings_, *role, std::move(listener));
   role_ = role.get();
+  ++runs_;
   if (told_to_stop_.wait_until(io::no_deadline, [this] { return is_stopping_; }).ok()) role->retire();
   role_ = nullptr;
   return {};

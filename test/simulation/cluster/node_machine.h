@@ -32,6 +32,8 @@ class NodeMachine {
   void restart();
   // How often it has been started.
   size_t lives() const { return lives_; }
+  // How often it has got so far as to answer.
+  size_t runs() const { return runs_; }
   // Starts it on an empty disk, as a new member under its old name and address.
   void start_anew();
   size_t times_started_anew() const { return times_started_anew_; }
@@ -64,6 +66,7 @@ class NodeMachine {
   bool is_flusher_paused_ = false;
   bool has_full_disk_ = false;
   size_t lives_ = 0;
+  size_t runs_ = 0;
   size_t times_started_anew_ = 0;
   io::Signal told_to_stop_;
   Status failure_to_start_;

@@ -208,14 +208,18 @@ Status Scenario::serve_through_outage() {
 Status Scenario::demand_service(Service owed, io::Duration length, io::Duration rush) {
   NodeMachine* const first = cluster_.primary();
   std::optional<io::Instant> first_error_at;
-  const absl::Cleanup end_excuses = [this] { bank_.excuse_errors_if([] { return false; }); };
-  bank_.excuse_errors_if([&] {
+  const absl::Cleanup end_excuses = [this] {
+    bank_.excuse_errors_if([](Books::ClientError) { return false; });
+  };
+  bank_.excuse_errors_if([&](Books::ClientError error) {
     if (first == nullptr || !truth_.has_lost_its_pool(*first)) return false;
+    if (error.host != nullptr && error.host != &first->machine()) return false;
     // W1: while it leads, a lost pool excuses nothing.
     if (cluster_.primary() == first && bank_.leader()->wait_until_deposed(io::Instant()).is(Code::timed_out))
       return false;
     if (!first_error_at) first_error_at = bank_.time();
-    return bank_.time() < *first_error_at + 1s;
+    // A client that was idle reads its farewell only with its next request.
+    return (error.host != nullptr && error.is_farewell) || bank_.time() < *first_error_at + 1s;
   });
   RETURN_IF_ERROR(watch_service(owed, length, rush));
   if (!first_error_at) return {};

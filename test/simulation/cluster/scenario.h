@@ -5,7 +5,7 @@
 //       the flushers stall, commits go on too. `status` does not say Healthy while they are refused (R14).
 //       A storage node that stays away can be replaced. throttling.h says how the 5 s count for bulk work.
 //       A primary that has really lost its pool may hand over for that reason, once. That excuses a second of
-//       errors, and none from before it was deposed.
+//       errors, none of them from before it was deposed or from another node, and the end of its sessions.
 //   L3. In the end every row can be read, `verify` finds nothing, `status` says Healthy, and the last
 //       backup restores to what it must.
 //   L4. Under several faults that last, whatever service the Truth says is owed resumes within 30 s, and then

@@ -22,8 +22,10 @@ bool has(const std::string& replies, std::string_view part) {
   return replies.find(part) != std::string::npos;
 }
 
-bool has_error(const std::string& replies, std::string_view start_of_code) {
-  return has(replies, fmt::format("E(ERROR {}", start_of_code));
+bool has_error(const std::string& replies, std::string_view starts_of_codes) {
+  const std::vector<std::string> starts = absl::StrSplit(std::string(starts_of_codes), ' ');
+  return std::ranges::any_of(starts,
+                             [&](const std::string& start) { return has(replies, "E(ERROR " + start); });
 }
 
 std::string_view any_begin(io::Random& random) {
@@ -108,12 +110,12 @@ Status SqlClients::connect(Session& session) {
   const Cluster::Nodes nodes = cluster_.nodes(cluster::NodeKind::database);
   const bool tries_gateway = gateways_.exist() && !session.is_on_standby;
   for (size_t tried = tries_gateway ? 0 : 1; tried <= nodes.size(); ++tried) {
-    const NodeMachine& node =
-        tried == 0 ? gateways_.any(session.random) : *nodes[session.node++ % nodes.size()];
+    NodeMachine& node = tried == 0 ? gateways_.any(session.random) : *nodes[session.node++ % nodes.size()];
     const io::Address address{node.name(), session.is_on_standby ? Cluster::read_port : Cluster::client_port};
     Result<std::unique_ptr<io::Socket>> socket = machine_.network().connect(address, io::after(300ms));
     if (!socket.ok()) continue;
     pgwire::TestClient& client = session.connection.emplace(*std::move(socket));
+    session.host = tried == 0 ? nullptr : &node.machine();
     const auto [value, parameter] =
         session.replicates ? std::pair("database", "replication") : std::pair("", "options");
     const std::string answer =
@@ -167,14 +169,35 @@ Result<std::string> SqlClients::run(Session& session, const std::string& stateme
   const bool is_due_to_rival =
       has(replies, "E(ERROR 40") || (has(replies, "E(ERROR 72000") && setup_.has_short_history());
   const bool is_refused_write = has(replies, "E(ERROR 53") && !only_reads;
+  const auto is_due_to_handover = [&] {
+    return (has(replies, "E(FATAL 57P01)") || has(replies, " 08007)")) &&
+           bank_.is_excused({session.host, replies == "E(FATAL 57P01) closed"});
+  };
   const bool is_wrong = is_wrong_error(replies, fair_error);
   if (is_wrong || (must_be_served && bank_.must_keep_serving() && !is_due_to_rival && !is_refused_write &&
-                   !bank_.is_error_excused())) {
+                   !is_due_to_handover())) {
     model_.violate(fmt::format("{}: \"{:.150}\" was answered with {}", is_wrong ? "P5" : "L2", statements,
                                replies.substr(replies.size() - std::min<size_t>(replies.size(), 40))));
   }
   if (!is_connected) session.connection.reset();
   return Status(is_connected ? Code::unavailable : Code::outcome_unknown, replies);
+}
+
+Status SqlClients::remake(Session& session, std::string_view object, const std::string& statements,
+                          std::string_view code_if_it_exists, std::string_view fair_error) {
+  size_t& rivals = session.makers_in_doubt[object];
+  const std::string fair_errors =
+      rivals > 0 ? fmt::format("{} {}", fair_error, code_if_it_exists) : std::string(fair_error);
+  Status made = run(session, statements, /*only_reads=*/false, fair_errors).status();
+  if (made.ok()) {
+    rivals = 0;
+  } else if (rivals > 0 && has_error(std::string(made.message()), code_if_it_exists)) {
+    --rivals;
+    ++tally_["objects made by statements that were given up"];
+  } else if (made.is(Code::outcome_unknown)) {
+    ++rivals;
+  }
+  return made;
 }
 
 Result<SqlClients::Balances> SqlClients::read(Session& session, TransactionNumber reader,

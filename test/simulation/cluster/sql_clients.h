@@ -41,7 +41,9 @@ class SqlClients {
     bool was_answered = false;  // Since the outage began. An older connection may have been broken before.
     bool is_on_standby = false;
     bool replicates = false;
-    bool has_slot_in_doubt = false;      // A connection that broke may still be making it.
+    const io::Machine* host = nullptr;  // Of its connection, unless that is to a gateway.
+    // By what they make: statements whose connections broke. Each may still run, and make it once.
+    std::map<std::string_view, size_t> makers_in_doubt = {};
     std::optional<Moment> sent_at = {};  // Of its next request, if that is in flight already.
   };
   using Balances = std::map<uint32_t, int64_t>;
@@ -56,9 +58,12 @@ class SqlClients {
   void work();
   Status connect(Session& session);
   std::string await_replies(Session& session, const std::string& statements);
-  // They go as one query, unless `messages` has them in the extended protocol.
+  // `fair_error` has the beginnings of codes, with spaces between them. They go as one query, unless `messages` has them in the extended protocol.
   Result<std::string> run(Session& session, const std::string& statements, bool only_reads = false,
                           std::string_view fair_error = "none", Bytes messages = {});
+  // The statements drop `object` and make it anew. Earlier ones that were in doubt may make it in between.
+  Status remake(Session& session, std::string_view object, const std::string& statements,
+                std::string_view code_if_it_exists, std::string_view fair_error = "none");
   // The query gives the id, the writer and the balance of `count` wallets. `reader` is nobody if it only
   // reads. With a replica, it is that one's first copy.
   Result<Balances> read(Session& session, TransactionNumber reader, const std::string& query, size_t count,

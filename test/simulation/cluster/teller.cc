@@ -185,7 +185,8 @@ void Teller::check_error(const Status& outcome) {
                                (outcome.is(Code::snapshot_too_old) && books_.setup.has_short_history());
   const bool is_for_want_of_room =
       outcome.is(Code::overloaded) || (outcome.is(Code::disk_full) && books_.has_full_disks);
-  if (!is_due_to_rival && (options_.read_only || !is_for_want_of_room) && !books_.is_due_to_handover()) {
+  if (!is_due_to_rival && (options_.read_only || !is_for_want_of_room) &&
+      !books_.is_due_to_handover({.host = &machine_})) {
     model_.violate(
         fmt::format("L2: a {} was told \"{}\"", options_.read_only ? "reader" : "writer", outcome));
   }
