@@ -738,3 +738,32 @@ among the [known issues](../../docs/known-issues.md).
 |  | [The upgrade bound a name to a namesake, or left it to miss a rename](upgrade-guessed-what-a-name-means.md) |
 |  | [The catalog gave text columns a collation that DDL refuses](sql-default-collation-had-a-locale.md) |
 |  | [Among many storage nodes, an order never ended, another ended too soon, and a cut stopped all writes](store-limits-of-large-clusters.md) |
+|  | [A refusal or a cancel request took a BEGIN away, and the statements behind it committed one by one](clients-begin-taken-away.md) |
+|  | [The loss of a transaction went to a driver's own statement, and the application never heard of it](clients-loss-went-to-housekeeping.md) |
+|  | [A statement whose Parse was refused got 26000 for good](clients-refused-parse-was-forgotten.md) |
+|  | [Requests behind a COPY, or behind a Close in an outage, were never answered](clients-requests-never-answered.md) |
+|  | [A terminated session committed at its Sync, and counted as idle there](clients-sync-was-no-statement.md) |
+|  | [A client that had closed its connection kept its locks and committed, if its statements were short](closed-client-with-short-statements.md) |
+|  | [A short payment through a gateway got `08007` for the sake of other replies](commit-lost-its-replies.md) |
+|  | [A COMMIT that had taken effect ended in `57P01`](farewell-behind-a-commit.md) |
+|  | [A gateway that had paused closed its clients that were in the way of others](farewell-through-an-unheard-gateway.md) |
+|  | [A gateway's session reported a lost implicit transaction unasked](gateway-error-sent-unasked.md) |
+|  | [A busy machine moved the lead between two nodes that shared it](handover-on-a-shared-machine.md) |
+|  | [A restore could not reach a clean stop during which the keepers had stalled](log-last-tick-of-a-slow-stop.md) |
+|  | [A refill brought pages of an abandoned history (pool-1)](refill-from-another-history.md) |
+|  | [An upgrade showed outdated generated values, and hid domains that it could not judge](repair-generated-value-before-its-check.md) |
+|  | [Replies that were written were thrown away when the server closed](replies-cut-at-the-close.md) |
+|  | [A restore followed a log that had been given up (ops-1)](restore-followed-a-fork.md) |
+|  | [A switchover closed sessions for the sake of a limit on connections](resumed-session-lost-its-place.md) |
+|  | [A resumed session differed from the one that it continued](resumed-session-was-another.md) |
+|  | [Saved sessions took the primary beyond its memory, and broke the link of others](saved-sessions-took-memory.md) |
+|  | [Two false alarms of the simulation, and three excuses that were too wide](simulation-false-alarms-of-late-clients.md) |
+|  | [A record joined the transaction of an exported snapshot, and its rows were rolled back](sql-record-joined-an-export.md) |
+|  | [ROLLBACK TO or an exception block saved a transaction that a full log had refused](sql-savepoint-saved-a-refused-transaction.md) |
+|  | [A unique index judged rows by other keys than its definition gave](sql-unique-index-and-later-overload.md) |
+|  | [`status` named a crawl in place of what the operator had to do](status-crawl-hid-the-cause.md) |
+|  | [Through a gateway, what was terminated or cancelled ran again](terminated-session-resumed.md) |
+|  | [Some of the tests' nodes got a hundredth of the processor that the others got](tests-nodes-starved-in-a-shared-session.md) |
+|  | [One second of batches could be half a minute of a build](txn-a-second-of-batches.md) |
+|  | [A restored cluster gave out the id of a dropped tree again](txn-restored-cluster-reused-tree-ids.md) |
+|  | [Nodes that knew better were not heard, and stores ended themselves (log-1, log-2, ops-4)](witnesses-were-not-heard.md) |

@@ -2,6 +2,7 @@
 // neither wait for statements nor hold any up.
 #pragma once
 
+#include "sql/catalog/acl.h"
 #include "sql/executor/execution.h"
 #include "sql/parser/ast/privileges.h"
 

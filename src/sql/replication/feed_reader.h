@@ -18,6 +18,7 @@
 #include "spillway/transaction.h"
 #include "sql/feed/packed_change.h"
 #include "sql/feed/replication_slots.h"
+#include "sql/types/error.h"
 
 namespace spillway::sql {
 
