@@ -8,7 +8,12 @@
 
 **Tests:** `ManyLocks.AMarkThatIsNotKnownIsGuessedOnlyForThoseWhoWait` and `SkipLocked.ItDoesNotGuessBesideMoreSharesThanCanBeListed`.
 
-## What remains
+## The part of a hash (known-20)
 
-Shared rows beyond the first 32,768 are listed by a part of their hash, which was 42 bits and is now 50. Beside 4 million of them, one other row in 280 million is taken for locked.
-The whole hash would take 26 bytes for a row, and so end the list at 60% of the rows.
+Shared rows beyond the first 32,768 were listed by a part of their hash, first 42 bits and then 50. Beside 4 million of them, one other row in 280 million was taken for locked. A review of the known issues named that a wrong answer.
+Answering "perhaps" for every listed row would have given `40001` to each SKIP LOCKED that meets a row which really is locked. So the list now has the whole hash of 64 bits, as the first 32,768 rows always had.
+That leaves one row in 4.6 million million beside 4 million shares, by calculation. Only whole keys would leave none.
+
+**Test:** `SkipLocked.ItTellsAFreeRowFromASharedOneWithNearlyTheSameHash`, with two keys that a search found.
+
+**Cost:** A listed row counts as 21 bytes in place of 16, and the list may take 126 MiB in place of 96. Where memory is short it ends at three quarters of the rows.

@@ -16,14 +16,14 @@ namespace {
 // So many are searched one by one, and only further ones are in the hash set.
 constexpr size_t unhashed_holds = 4;
 
-// RS4. A hash set takes six bytes for a slot, and is between half full and nearly full. A Listing takes
-// eight. This is roughly their sum.
-constexpr size_t listed_row_bytes = 16;
-constexpr size_t max_listed_bytes = 96 * MiB;
+// RS4. A hash set takes eight bytes for a slot, and is between half full and nearly full. A Listing takes
+// ten. This is roughly their sum.
+constexpr size_t listed_row_bytes = 21;
+constexpr size_t max_listed_bytes = 126 * MiB;
 
-std::array<char, 5> listed_form(uint64_t row) {
-  const uint64_t highest = row >> 24;
-  return load<std::array<char, 5>>(bytes_of(highest).data());
+std::array<char, 7> listed_form(uint64_t row) {
+  const uint64_t highest = row >> 8;
+  return load<std::array<char, 7>>(bytes_of(highest).data());
 }
 
 bool is_remover(RowLockMode mode) { return mode == RowLockMode::update; }

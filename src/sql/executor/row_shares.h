@@ -39,8 +39,8 @@ class RowShareTable {
  private:
   friend class RowShares;
 
-  // The highest bytes of a row's hash. With the shard's number, they tell 2^50 rows apart.
-  using ListedRow = std::array<char, 5>;
+  // The highest bytes of a row's hash. With the shard's number, they are the whole of it.
+  using ListedRow = std::array<char, 7>;
   enum class Cover : uint8_t { no, perhaps, yes };
 
   struct Hold : io::ListLinks<Hold> {
@@ -103,13 +103,13 @@ class RowShares {
   using Hold = RowShareTable::Hold;
 
   // A row that was added to a hold for many, so that a rollback can take it out.
-  struct Listing {
+  struct [[gnu::packed]] Listing {
     RowShareTable::ListedRow row;
-    uint64_t hold : 22;  // Its place in holds_.
-    uint64_t is_first : 1;
-    uint64_t overflows : 1;  // The row is the first that the hold has had no room for.
+    uint32_t hold : 22;  // Its place in holds_.
+    uint32_t is_first : 1;
+    uint32_t overflows : 1;  // The row is the first that the hold has had no room for.
   };
-  static_assert(sizeof(Listing) == 8);
+  static_assert(sizeof(Listing) == 10);
 
   void add(io::IntrusiveList<Hold>& holds, Hold wanted, bool has_room);
   bool make_room_for_row();

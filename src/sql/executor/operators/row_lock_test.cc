@@ -283,6 +283,19 @@ TEST(SkipLocked, ItDoesNotGuessBesideMoreSharesThanCanBeListed) {
       {.total_memory_bytes = 256 * KiB});
 }
 
+TEST(SkipLocked, ItTellsAFreeRowFromASharedOneWithNearlyTheSameHash) {
+  with_engine([](TestEngine& engine) {
+    TestSession sharer(engine);
+    // In the table with this id, the hashes of the two large keys agree in 50 bits.
+    sharer.must("CREATE TABLE k (id int PRIMARY KEY); INSERT INTO k SELECT generate_series(1, 33000)");
+    ASSERT_EQ(sharer("SELECT 'k'::regclass::oid"), "16384");
+    sharer.must("INSERT INTO k VALUES (65241482), (96163297)");
+    sharer.must("BEGIN; SELECT FROM k WHERE id <= 65241482 ORDER BY id FOR KEY SHARE");
+    EXPECT_EQ(TestSession(engine)("SELECT id FROM k WHERE id >= 65241482 FOR UPDATE SKIP LOCKED"),
+              "96163297");
+  });
+}
+
 TEST(SkipLocked, ItWaitsForTheTableAndSkipsOnlyRows) {
   EXPECT_EQ(behind("CREATE INDEX ON k (v)", "SELECT id FROM k FOR UPDATE SKIP LOCKED"), "1;2;3");
   EXPECT_EQ(behind("CREATE INDEX ON k (v)", "SELECT (SELECT id FROM k LIMIT 1 FOR UPDATE NOWAIT)"), "1");
