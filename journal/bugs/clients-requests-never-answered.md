@@ -11,7 +11,7 @@ In the second case the Close counted as the beginning of a request, so the refus
 
 ## Fix
 
-The connection tells the prefetcher after any message during which a statement has read. A Close that begins a request first waits for earlier answers that could be refused.
+Before its next message, the connection tells the prefetcher of any read that the responder has made. A Close that begins a request first waits for earlier answers that could be refused.
 
 ## Tests
 

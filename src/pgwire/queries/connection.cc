@@ -63,6 +63,10 @@ void Connection::note_arrival() {
 
 bool Connection::serve_request() {
   while (!has_ended()) {
+    if (responder_.has_received()) [[unlikely]] {
+      responder_.forget_arrival();
+      prefetcher_.note_arrival();
+    }
     const bool awaits_more = transport_.inbox().awaits_more();
     if (!awaits_more && !skipping_to_sync_ && run_pipeline()) continue;
     const std::optional<Message> message = awaits_more ? std::nullopt : transport_.inbox().take();
@@ -72,13 +76,10 @@ bool Connection::serve_request() {
     }
     has_left_ = message->type == 'X';
     if (has_left_) return false;
-    if (is_exposed_to_refusal() && waits_for_earlier_answers(*message)) send_answers();
+    if (is_exposed_to_refusal() && waits_for_earlier_answers(*message))
+      send_answers(Responder::Position::within_request);
     if (has_ended()) return false;
     const bool has_ended_request = handle(*message);
-    if (responder_.has_received()) [[unlikely]] {
-      responder_.forget_arrival();
-      prefetcher_.note_arrival();
-    }
     // A pipeline may be long, and many of its messages pass no other point.
     io::preemption_point(steps_of_a_message).ignore();
     if (has_ended_request) return true;
@@ -129,15 +130,16 @@ void Connection::await_client() {
   deferred.empty() ? session_.show_idle() : session_.activity().show_wait(sql::WaitEvent::log);
 }
 
-void Connection::send_answers() {
-  sql::Failure refusal = responder_.send_deferred();
+void Connection::send_answers(Responder::Position position) {
+  sql::Failure refusal = responder_.send_deferred(position);
   if (!refusal || responder_.has_ended()) return;
   is_amid_request_ ? skip_to_sync(std::move(refusal)) : responder_.disown();
 }
 
 void Connection::say_farewell() {
-  session_.fail();                                    // Lets go of its locks before a write that may block.
-  if (has_left_) responder_.send_deferred().reset();  // It may still be reading.
+  session_.fail();  // Lets go of its locks before a write that may block.
+  if (has_left_)
+    responder_.send_deferred(Responder::Position::within_request).reset();  // It may still be reading.
   if (responder_.has_ended()) responder_.send_farewell();
 }
 

@@ -60,7 +60,7 @@ class Connection {
   void send_notifications() { responder_.send_notifications(); }
   // While this is true, the client may be silent only until send_answers() is due (AQ2).
   bool has_deferred_answers() const { return !responder_.deferred().empty(); }
-  void send_answers();
+  void send_answers(Responder::Position position = Responder::Position::between_requests);
 
   void end(sql::Failure reason) { responder_.end(std::move(reason)); }
   bool has_ended() const { return has_left_ || responder_.has_ended(); }

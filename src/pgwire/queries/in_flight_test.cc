@@ -155,6 +155,44 @@ TEST(InFlight, WithoutACommitEachIsRefusedAfterOneWait) {
   });
 }
 
+// W5 and O7. An error or a Flush ends the deferring of answers, and these would each wait for the log in turn.
+TEST(InFlight, RequestsBehindARefusalDoNotWaitAgainButARetryDoes) {
+  for (const std::string& request :
+       {insert(2), query_message("SELECT 1 / 0"), query_message("SELECT n FROM t WHERE id = 1 FOR UPDATE"),
+        query_message("SELEKT"), run_message("TABLE t") + frame('H') + sync_message,
+        query_message("SELECT nextval('s')")}) {
+    for (const io::Duration between_requests : {0ms, 400ms}) {
+      SCOPED_TRACE(request);
+      with_table([&](Scene& scene, TestClient& /*client*/) {
+        scene.other.query("CREATE SEQUENCE s");
+        const io::Instant lease_end = io::after(10s);
+        scene.server.database.storage().end_leases_at(lease_end);
+        scene.server.fail_over();
+        TestClient client = scene.server.log_in();
+        TestClient holder = scene.server.log_in();
+        holder.query("BEGIN; UPDATE t SET n = 7");
+        scene.pause();
+        scene.tail().set_space_limit({.refuse_from = no_lsn, .code = Code::unavailable, .cause = "away"});
+        ASSERT_OK(io::sleep_until(lease_end + 1s));
+
+        const io::Instant began = io::now();
+        for (int sent = 0; sent < 8; ++sent) {
+          client.send(request);
+          ASSERT_OK(io::sleep_for(between_requests));
+        }
+        EXPECT_THAT(answers(client, 8), testing::Each("E(ERROR 53000) Z(I)"));
+        EXPECT_LT(io::now() - began, 5s);
+
+        client.send(query_message("TABLE t"));
+        EXPECT_EQ(client.replies(3s), "silence");
+        scene.tail().extend_lease(io::no_deadline);
+        scene.resume();
+        EXPECT_EQ(client.replies(), "T D(1,0) C(SELECT 1) Z(I)");
+      });
+    }
+  }
+}
+
 TEST(InFlight, ACommitThatHasBeenAnsweredPutsNoLaterRequestInDoubt) {
   with_table([](Scene& scene, TestClient& client) {
     client.send(insert(2) + queries({"SELECT pg_sleep(0.1)", stalled_read, stalled_read}));

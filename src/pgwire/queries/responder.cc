@@ -42,6 +42,7 @@ sql::Failure Responder::flush(Moment moment, Transport::Listener listen) {
   if (sql::Failure refusal = confirm()) return refusal;
   prepared_->note_replies_sent(prepared_->mark());
   if (moment == Moment::end_of_round_trip) {
+    if (is_behind_refusal_) look_behind_refusal(Position::between_requests);
     session_->become_idle();  // AC3.
   } else {
     session_->activity().show_wait(sql::WaitEvent::client_write);
@@ -69,7 +70,7 @@ sql::Failure Responder::confirm() {
   return drop_replies();
 }
 
-sql::Failure Responder::confirm_deferred() {
+sql::Failure Responder::confirm_deferred(Position position) {
   if (refusal_) return drop_replies();
   if (deferred_.empty()) return nullptr;
   refusal_ = deferred_.confirm_all();
@@ -81,6 +82,7 @@ sql::Failure Responder::confirm_deferred() {
   if (has_ended()) {
     deferred_.drop_all();  // The farewell speaks of them all.
   } else {
+    look_behind_refusal(position);
     const DeferredAnswers::Losses losses = deferred_.refuse_all(*refusal_, client_encoding());
     if (losses.settings) forget_reported_settings();
     is_block_untold_ = losses.block;
@@ -94,6 +96,21 @@ sql::Failure Responder::drop_replies() {
   last_completion_.reset();
   if (leaves_commit_in_doubt(*refusal_)) farewell_ = std::make_unique<sql::SqlError>(*refusal_);
   return std::make_unique<sql::SqlError>(*refusal_);
+}
+
+void Responder::look_behind_refusal(Position position) {
+  is_behind_refusal_ =
+      session_->set_behind_refusal(true) && (position == Position::within_request || has_more_input());
+  session_->set_behind_refusal(is_behind_refusal_);
+}
+
+bool Responder::has_more_input() {
+  if (transport_.inbox().unread().empty()) {
+    const Status received = transport_.receive(io::after(std::chrono::milliseconds(1)));
+    has_received_ = true;
+    if (!received.ok() && !received.is(Code::timed_out)) end(link_failure(received));
+  }
+  return !transport_.inbox().unread().empty();
 }
 
 void Responder::send_error(sql::Failure error) {
@@ -127,6 +144,7 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
   } else {
     session_->fail_with(*error);
   }
+  is_behind_refusal_ |= is_refusal(*error);
   reply(dependency).report(Severity::error, *error, settings_.client_encoding());
   // After a refusal the next request may wait seconds for its own.
   const bool defers = may_defer && session_->has_unconfirmed_commit() && !deferred_.empty() &&
@@ -174,16 +192,17 @@ void Responder::end_request() {
   if (is_alone || refusal_ || !session_->can_defer_answer() || session_->may_have_notifications())
     return send_ready();
 
+  if (is_behind_refusal_) look_behind_refusal(Position::between_requests);
   const bool reports_settings = report_settings();
   reply(Dependency::none).ready_for_query(session_->status());
   last_completion_.reset();
   bytes_to_keep_ = 0;
-  deferred_.set_awaits_client(awaits_client);
+  deferred_.set_awaits_client(transport_.inbox().unread().empty());
   deferred_.add(std::exchange(dependency_, Dependency::none), reports_settings);
 }
 
-sql::Failure Responder::send_deferred() {
-  sql::Failure refusal = confirm_deferred();
+sql::Failure Responder::send_deferred(Position position) {
+  sql::Failure refusal = confirm_deferred(position);
   if (!transport_.has_backlog() || has_ended()) return refusal;
   session_->activity().show_wait(sql::WaitEvent::client_write);
   if (const Status sent = transport_.send_backlog(); !sent.ok()) end(link_failure(sent));

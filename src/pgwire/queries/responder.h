@@ -16,6 +16,8 @@
 //       session knows which (Session::must_not_survive).
 //   O6. The replies to a finished request may wait in DeferredAnswers. If those are refused, so is the request
 //       that is running. If any of them has committed, the connection ends instead.
+//   O7. While storage is away, the requests that were sent before a refusal was heard do not each wait afresh
+//       (W5). A retry, which is sent afterwards, has all its patience.
 #pragma once
 
 #include <algorithm>
@@ -39,6 +41,8 @@ inline sql::Dependency dependency_of_planning(const sql::Statement& statement) {
 class Responder final : public sql::Client {
  public:
   enum class Moment : uint8_t { within_statement, midway, end_of_round_trip };
+  // Reading from the client would move the bytes of a message that has been taken.
+  enum class Position : uint8_t { between_requests, within_request };
 
   Responder(Transport& transport, AcknowledgementQueue& queue, const sql::Settings& settings)
       : transport_(transport),
@@ -79,7 +83,7 @@ class Responder final : public sql::Client {
   const DeferredAnswers& deferred() const { return deferred_; }
   // Waits until those have left. After a refusal, the caller passes that on to send_error() if another request
   // has begun, and otherwise calls disown().
-  [[nodiscard]] sql::Failure send_deferred();
+  [[nodiscard]] sql::Failure send_deferred(Position position = Position::between_requests);
   void disown();
   // Those that are due, if the session is between transactions.
   void send_notifications();
@@ -106,7 +110,7 @@ class Responder final : public sql::Client {
   bool exchange_copy_data(io::Duration patience, absl::FunctionRef<void(Bytes)> take) override;
 
   const sql::Encoding* client_encoding() const { return settings_.client_encoding(); }
-  // Whether a statement has read from the client, as COPY does.
+  // Whether it has read from the client by itself, as for a COPY.
   bool has_received() const { return has_received_; }
   void forget_arrival() { has_received_ = false; }
   bool is_full() const { return replies_.bytes().size() >= flush_bytes; }
@@ -120,7 +124,10 @@ class Responder final : public sql::Client {
   };
 
   sql::Failure confirm();
-  sql::Failure confirm_deferred();
+  sql::Failure confirm_deferred(Position position = Position::within_request);
+  // O7. Just before the answer to a request leaves, or is deferred.
+  void look_behind_refusal(Position position);
+  bool has_more_input();
   sql::Failure drop_replies();
   sql::Failure try_to_send(sql::Failure error, bool may_defer);
   void await_copy_data(io::Duration patience);
@@ -156,6 +163,7 @@ class Responder final : public sql::Client {
   bool is_amid_message_ = false;  // So the client would take anything else for the rest of that.
   bool has_client_ended_stream_ = false;
   bool has_received_ = false;
+  bool is_behind_refusal_ = false;
 };
 
 }  // namespace spillway::pgwire

@@ -16,6 +16,7 @@
 #include "sql/executor/workspace.h"
 #include "sql/parser/identifiers.h"
 #include "sql/types/memory_charge.h"
+#include "txn/api/outage.h"
 
 namespace spillway::sql {
 namespace {
@@ -180,8 +181,8 @@ void SessionState::begin_statement(std::string_view text, Message message) {
   }
   block.set_error_may_be_hidden(false);
   const io::Duration waited = std::exchange(time_in_line_, {});
-  if (waited > io::Duration() || queue_refusal != QueueRefusal::none) [[unlikely]] {
-    if (kind_of_statement(text) == StatementKind::work) charge_wait_for_turn(waited);
+  if (waited > io::Duration() || queue_refusal != QueueRefusal::none || is_behind_refusal) [[unlikely]] {
+    if (kind_of_statement(text) == StatementKind::work) charge_earlier_waits(waited);
   }
   start_timer();
   if (standby && !block.has_failed()) [[unlikely]] {
@@ -201,12 +202,13 @@ void SessionState::begin_statement(std::string_view text, Message message) {
 }
 
 // TL1 in transaction_loss.h.
-void SessionState::charge_wait_for_turn(io::Duration waited) {
+void SessionState::charge_earlier_waits(io::Duration waited) {
   if (queue_refusal != QueueRefusal::none && !block.has_failed()) {
     queue_refusal = QueueRefusal::told;
     fail(sqlstate::insufficient_resources,
          "the server is overloaded: the transaction got no turn within queue_timeout");
   }
+  if (is_behind_refusal && !block.has_failed()) or_fail(txn::check_patience(transaction));
   if (const auto timeout = settings.limits().timeout; timeout.count() > 0 && waited >= timeout)
     fail(Status(Code::timed_out, "the statement ran out of time"));
   time_carried_over_ += waited;

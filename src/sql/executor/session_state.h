@@ -42,6 +42,7 @@ class SessionState final : public FunctionHost {
   // What has arrived got no turn within queue_timeout. It stays `untold` until a statement has failed for that.
   enum class QueueRefusal : uint8_t { none, untold, told };
   QueueRefusal queue_refusal = QueueRefusal::none;
+  bool is_behind_refusal = false;  // As in txn/api/outage.h.
   // Of the running statement. An Execute has only one.
   enum class Place : uint8_t { alone, amid_query, last_of_query };
   Place place_in_message = Place::alone;
@@ -166,7 +167,7 @@ class SessionState final : public FunctionHost {
  private:
   const Namespace* namespace_named(std::string_view name) const;
   void follow_server_defaults();
-  void charge_wait_for_turn(io::Duration waited);
+  void charge_earlier_waits(io::Duration waited);
   void pass_failures_to(StatementKind kind, Message message);
   std::pair<uint64_t, SchemaVersion> search_path_inputs() const {
     return {settings.version() + rights.version(), catalog.version()};

@@ -16,6 +16,7 @@
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
 #include "txn/api/fetch_queue.h"
+#include "txn/api/outage.h"
 #include "txn/api/receipts.h"
 
 namespace spillway::sql {
@@ -546,6 +547,11 @@ void Session::note_turn(bool is_refused) {
 // Otherwise a client that retries with "ROLLBACK; BEGIN; ..." would never ask for a turn again, nor get one.
 void Session::note_arrival_within_transaction() {
   if (state_->queue_refusal == SessionState::QueueRefusal::told) note_turn(false);
+}
+
+bool Session::set_behind_refusal(bool is_behind) {
+  state_->is_behind_refusal = !state_->standby && txn::set_behind_refusal(state_->transaction, is_behind);
+  return state_->is_behind_refusal;
 }
 
 void Session::note_arrival() {

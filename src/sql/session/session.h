@@ -188,6 +188,7 @@ class Session {
   // 53000, except statements that only control the transaction or the session. After a lone BEGIN, what comes next does.
   void note_turn(bool is_refused);
   void note_arrival_within_transaction();
+  bool set_behind_refusal(bool is_behind);  // See txn/api/outage.h.
   // The client has sent nothing more, so a cancel request that comes now is not meant for its next message.
   void end_request() { is_amid_request_ = false; }
   // Cancels the running statement, and fails every later one.

@@ -77,6 +77,11 @@ io::Deadline Gate::take_deadline(io::Instant asked_at, io::Instant now) {
                   now + (std::exchange(is_impatient_, false) ? patience_after_refusal : patience));
 }
 
+Status Gate::check_patience() const {
+  const bool has_run_out = is_behind_refusal_ && engine_.tail().away_since() <= io::now() - patience;
+  return has_run_out ? engine_.tail().explain_silence() : Status();
+}
+
 Status Gate::confirm(const Interrupt* interrupt) {
   const Status status = confirm_once(has_unconfirmed_commit() ? nullptr : interrupt);  // G2.
   if (status.ok() || status.is(Code::outcome_unknown)) return status;
@@ -126,6 +131,8 @@ Receipt Gate::take_receipt() {
   // G8 without the floor. While the log stands still, a floor would never become durable, and one refused writer
   // would stop every read of the pages that are stuck (P4). So the observer waits instead, and is told nothing.
   const bool must_wait = observation != no_lsn && engine_.tail().away_since() <= io::recent_time();
+  if (is_behind_refusal_)
+    unanswered_since_ = std::min(engine_.tail().away_since(), io::recent_time());  // G4.
   return {.seen = dependency_or(std::max(engine_.tail().durable(), must_wait ? observation : no_lsn)),
           .observed = observation,
           .asked_at = std::exchange(unanswered_since_, std::nullopt).value_or(io::recent_time()),

@@ -6,7 +6,7 @@
 //   G3. The version that an excused write has replaced counts as seen by the next read that might meet its
 //       row. Unless the statement answers early, that is any read.
 //   G4. While storage is away, the time that a statement has waited already, as for a lock, counts toward
-//       its patience.
+//       its patience. So does the time behind a refused request of the same client.
 //   G5. A commit that makes, drops or redefines a tree, or gives it another base or an overlay, can be seen
 //       without reading a page that it wrote. So it counts as seen by every transaction that uses the tree,
 //       whether it came before or after that use.
@@ -114,6 +114,12 @@ class Gate {
   }
   // The client has waited for the log once already, and should not have to wait as long again.
   void note_refused_commit() { is_impatient_ = true; }
+  // G4. While this is set, patience counts from the start of the outage. It is cleared if there is none.
+  bool set_behind_refusal(bool is_behind) {
+    return is_behind_refusal_ = is_behind && engine_.tail().away_since() <= io::now();
+  }
+  // Fails if that patience has run out.
+  Status check_patience() const;
 
   // Until it succeeds, it keeps saying that an unconfirmed commit is in doubt. A long wait for anything
   // else ends with the interrupt's error, if one is given.
@@ -161,6 +167,7 @@ class Gate {
   std::optional<io::Instant> unanswered_since_;
   uint32_t receipts_with_commits_ = 0;
   bool is_impatient_ = false;
+  bool is_behind_refusal_ = false;
   bool has_passed_early_ = false;
   bool has_commit_in_doubt_ = false;
   bool answers_early_ = false;
