@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness import eventually
+from harness.marks import known_bug
 
 
 @contextlib.contextmanager
@@ -163,3 +164,12 @@ def test_a_refused_advisory_lock_is_not_held(cluster):
         assert cluster.sql("SELECT pg_try_advisory_lock(1), pg_try_advisory_lock(2)") == [(False, True)]
         session.execute("SELECT pg_advisory_unlock(1)")
         assert cluster.sql("SELECT pg_try_advisory_lock(1)") == [(True,)]
+
+
+@known_bug("a refused unlock")
+def test_a_refused_unlock_leaves_its_lock(cluster):
+    with cluster.connect() as session:
+        session.execute("SELECT pg_advisory_lock(1)")
+        with storage_away(cluster), pytest.raises(psycopg.errors.InsufficientResources):
+            session.execute("SELECT pg_advisory_unlock(1)")
+        assert cluster.sql("SELECT pg_try_advisory_lock(1)") == [(False,)]
