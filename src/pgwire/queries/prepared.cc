@@ -135,9 +135,9 @@ void Prepared::keep_skipped_parse(std::string_view name, Bytes body) {
   remove(name);
   skipped_parses_.emplace_back(body);
   size_t bytes = 0;
-  for (const std::string& kept : skipped_parses_) bytes += sizeof(kept) + kept.size();
+  for (const std::string& kept : skipped_parses_) bytes += sizeof(std::string) + kept.size();
   auto end = skipped_parses_.begin();
-  for (; bytes > most_bytes; ++end) bytes -= sizeof(*end) + end->size();
+  for (; bytes > most_bytes; ++end) bytes -= sizeof(std::string) + end->size();
   skipped_parses_.erase(skipped_parses_.begin(), end);
 }
 
