@@ -49,7 +49,7 @@ TEST(QueueTimeout, BeginSucceedsAndTheStatementAfterItIsRefused) {
   behind_a_crowd([](TestServer&, TestClient& late) {
     EXPECT_EQ(late.query("BEGIN"), "C(BEGIN) Z(T)");
     EXPECT_EQ(late.query(insert), "E(ERROR 53000) Z(E)");
-    EXPECT_EQ(late.query("COMMIT"), "C(ROLLBACK) Z(I)");
+    EXPECT_EQ(late.query("COMMIT"), "E(ERROR 53000) Z(I)");
 
     late.send(run_message("BEGIN") + run_message(insert) + run_message("COMMIT") + frame('S'));
     EXPECT_THAT(late.replies(), testing::EndsWith("C(BEGIN) E(ERROR 53000) Z(E)"));
@@ -59,9 +59,53 @@ TEST(QueueTimeout, BeginSucceedsAndTheStatementAfterItIsRefused) {
 
 TEST(QueueTimeout, NoSavepointSavesARefusedTransaction) {
   behind_a_crowd([](TestServer&, TestClient& late) {
-    EXPECT_EQ(late.query("BEGIN; SAVEPOINT s"), "C(BEGIN) E(ERROR 53000) Z(E)");
-    EXPECT_THAT(late.query("ROLLBACK TO s"), testing::EndsWith("Z(E)"));
-    EXPECT_EQ(late.query("COMMIT"), "C(ROLLBACK) Z(I)");
+    EXPECT_EQ(late.query("BEGIN; SAVEPOINT s"), "C(BEGIN) C(SAVEPOINT) Z(T)");
+    EXPECT_EQ(late.query(insert), "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(late.query("ROLLBACK TO s"), "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(late.query("COMMIT"), "E(ERROR 53000) Z(I)");
+  });
+}
+
+TEST(QueueTimeout, ARefusalTakesNoBeginAway) {
+  for (const std::string& first :
+       {query_message("SELECT 1; BEGIN"), run_message("SELECT 1") + run_message("BEGIN") + frame('S')}) {
+    behind_a_crowd([&](TestServer&, TestClient& late) {
+      late.send(first);
+      EXPECT_EQ(late.replies(), "E(ERROR 53000) Z(E)");
+      EXPECT_EQ(late.query(insert), "E(ERROR 25P02) Z(E)");
+      EXPECT_EQ(late.query("ROLLBACK"), "C(ROLLBACK) Z(I)");
+    });
+  }
+}
+
+TEST(QueueTimeout, AStatementWhoseParseWasRefusedMayBeUsedPreparedAgainOrDeallocated) {
+  behind_a_crowd([](TestServer&, TestClient& late) {
+    const auto answer = [&](const std::string& messages) {
+      late.send(messages + frame('S'));
+      return late.replies();
+    };
+    const auto use = [](std::string_view name) { return bind_message("", name) + execute_message(); };
+    EXPECT_EQ(answer(parse_message("a", "SELECT 1") + parse_message("b", "SELECT 2") +
+                     parse_message("c", "SELECT 3")),
+              "E(ERROR 53000) Z(I)");
+    EXPECT_EQ(answer(use("a")), "E(ERROR 53000) Z(I)");
+    late.query("SET queue_timeout = 0");
+    EXPECT_EQ(answer(use("a")), "2 D(1) C(SELECT 1) Z(I)");
+    EXPECT_EQ(answer(parse_message("b", "SELECT 7") + use("b")), "1 2 D(7) C(SELECT 1) Z(I)");
+    EXPECT_EQ(late.query("DEALLOCATE c"), "C(DEALLOCATE) Z(I)");
+    EXPECT_EQ(answer(use("c")), "E(ERROR 26000) Z(I)");
+  });
+}
+
+TEST(QueueTimeout, ACancelRequestThatComesDuringTheWaitTakesNoBeginAway) {
+  behind_a_crowd([](TestServer& server, TestClient& late) {
+    late.query("SET queue_timeout = 0");
+    server.network->set_short_reads(false);
+    late.send(run_message("BEGIN") + frame('S') + query_message(insert) + query_message("ROLLBACK"));
+    server.connect().send(late.cancel_packet());
+    EXPECT_EQ(late.replies(), "1 2 C(BEGIN) Z(T)");
+    late.replies();
+    EXPECT_EQ(late.replies(), "C(ROLLBACK) Z(I)");
   });
 }
 
