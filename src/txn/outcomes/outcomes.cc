@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <mutex>
 #include <vector>
 
@@ -17,6 +18,8 @@ namespace spillway::txn {
 namespace {
 
 constexpr io::Duration time_between_rounds = std::chrono::seconds(1);
+// Enough for a gateway that runs to reach a new primary.
+constexpr io::Duration least_time_to_keep = std::chrono::seconds(5);
 constexpr std::chrono::milliseconds time_limit = std::chrono::seconds(4);
 
 struct TrunkRecord {
@@ -88,8 +91,8 @@ Result<std::optional<std::string>> TrunkOutcomes::read(uint32_t stream) const {
   return std::optional(std::move(value));
 }
 
-Outcomes::Outcomes(io::Environment& environment, Database& database)
-    : environment_(environment), database_(database), tasks_(environment) {
+Outcomes::Outcomes(io::Environment& environment, Database& database, size_t most_trunks)
+    : environment_(environment), database_(database), most_trunks_(most_trunks), tasks_(environment) {
   tasks_.spawn([this] { tend(); }, io::StackSize::large);
 }
 
@@ -101,17 +104,39 @@ Outcomes::Entry& Outcomes::entry_of(TrunkName name) {
 
 Result<Outcomes::Hold> Outcomes::hold(TrunkName name) {
   const ChargedTo nobody(nullptr);
+  ASSIGN_OR_RETURN(const bool has_room, make_room_for(name));
+  if (!has_room) return Hold(std::make_shared<TrunkOutcomes>(DatabaseParts::engine_of(database_)));
   std::shared_ptr<TrunkOutcomes> trunk;
   {
     const std::lock_guard guard(latch_);
-    if (entries_.size() >= max_trunks && !entries_.contains(name))
-      return error(Code::overloaded, "outcomes are being kept for {} trunks already", max_trunks);
+    if (entries_.size() >= most_trunks_ && !entries_.contains(name))
+      return error(Code::overloaded, "outcomes are being kept for {} trunks already", most_trunks_);
     Entry& entry = entry_of(name);
     entry.last_held = io::now();
     trunk = entry.trunk;
   }
   RETURN_IF_ERROR(open(name, *trunk));
   return Hold(std::move(trunk));
+}
+
+// Each start of a gateway has new names, so most trunks that nobody holds will never come back.
+Result<bool> Outcomes::make_room_for(TrunkName name) {
+  std::unique_lock lock(latch_);
+  if (entries_.size() < most_trunks_ || entries_.contains(name)) return true;
+  const auto age_of = [](const auto& entry) {
+    return std::pair(entry.second.trunk.use_count() > 1, entry.second.last_held);
+  };
+  const auto oldest = std::ranges::min_element(entries_, {}, age_of);
+  if (age_of(*oldest).first)
+    return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.is_expiring; });
+  oldest->second.is_expiring = true;
+  const auto [old_name, entry] = *oldest;
+  lock.unlock();
+  const Status expired = expire(old_name, entry.trunk, least_time_to_keep);
+  lock.lock();
+  if (const auto kept = entries_.find(old_name); kept != entries_.end()) kept->second.is_expiring = false;
+  RETURN_IF_ERROR(expired);
+  return true;
 }
 
 Status Outcomes::open(TrunkName name, TrunkOutcomes& trunk) {
@@ -156,6 +181,7 @@ void Outcomes::tend() {
       const std::lock_guard guard(latch_);
       const io::Instant now = io::now();
       for (auto& [name, entry] : entries_) {
+        if (entry.is_expiring) continue;
         if (entry.trunk.use_count() > 1) {
           entry.last_held = now;
           if (entry.trunk->era() == no_era) unopened.emplace_back(name, entry.trunk);
@@ -165,7 +191,7 @@ void Outcomes::tend() {
       }
     }
     for (const auto& [name, trunk] : unopened) open(name, *trunk).ignore();
-    for (const auto& [name, trunk] : unheld) expire(name, trunk).ignore();
+    for (const auto& [name, trunk] : unheld) expire(name, trunk, time_to_keep).ignore();
   }
 }
 
@@ -184,12 +210,13 @@ Result<bool> Outcomes::is_kept_in(Database& database, TreeId tree) {
   return is_found;
 }
 
-Status Outcomes::expire(TrunkName name, const std::shared_ptr<TrunkOutcomes>& trunk) {
+Status Outcomes::expire(TrunkName name, const std::shared_ptr<TrunkOutcomes>& trunk,
+                        io::Duration unheld_for) {
   constexpr long own_references = 2;  // The entry's and the caller's.
   const std::lock_guard changing(trunk->changing_);
   // Whoever takes hold after this check waits for the lock, and then seeks the tree afresh (OC3).
   if (const std::lock_guard guard(latch_);
-      trunk.use_count() > own_references || io::now() - entries_.at(name).last_held < time_to_keep) {
+      trunk.use_count() > own_references || io::now() - entries_.at(name).last_held < unheld_for) {
     return {};
   }
   trunk->era_ = no_era;

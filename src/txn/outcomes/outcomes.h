@@ -5,8 +5,9 @@
 //        survives if and only if the commit does.
 //   OC2. A read sees every commit that has its place in the log, and returns only once that is durable and the
 //        lease is confirmed. If the row's writer has ended, what the read does not show will never happen.
-//   OC3. A trunk's rows are removed only all together, once nobody has held them for a long time. It then gets
-//        another era. So a row that is absent was never written in the present era, whatever any clock does.
+//   OC3. A trunk's rows are removed only all together, once nobody has held them for a long time, or sooner if
+//        a new trunk needs their place. It then gets another era.
+//        So a row that is absent was never written in the present era, whatever any clock does.
 //   OC4. The trees belong to no table, so no query, dump or change feed shows them.
 #pragma once
 
@@ -91,10 +92,10 @@ class Outcomes {
   static constexpr io::Duration time_to_keep = std::chrono::minutes(10);
   static constexpr size_t max_trunks = 16'384;
 
-  Outcomes(io::Environment& environment, Database& database);
+  Outcomes(io::Environment& environment, Database& database, size_t most_trunks = max_trunks);
 
   // It waits for the log if the trunk is new. While that refuses writes it gives a Hold without an era, so that
-  // reads go on (P4). It fails if it cannot tell whether the trunk has rows.
+  // reads go on (P4). So it does if max_trunks others are held. It fails if it cannot tell whether the trunk has rows.
   Result<Hold> hold(TrunkName name);
 
   // Whether that tree holds the rows of some trunk.
@@ -106,6 +107,7 @@ class Outcomes {
   struct Entry {
     std::shared_ptr<TrunkOutcomes> trunk;  // It is held if anybody else has this pointer.
     io::Instant last_held;
+    bool is_expiring = false;  // Then the caller of expire() has the pointer, and that is no hold.
   };
 
   Entry& entry_of(TrunkName name);
@@ -113,10 +115,13 @@ class Outcomes {
   Status create(Transaction& transaction, TrunkName name);
   void tend();
   Status list_stored_trunks();
-  Status expire(TrunkName name, const std::shared_ptr<TrunkOutcomes>& trunk);
+  // False if all trunks are held.
+  Result<bool> make_room_for(TrunkName name);
+  Status expire(TrunkName name, const std::shared_ptr<TrunkOutcomes>& trunk, io::Duration unheld_for);
 
   io::Environment& environment_;
   Database& database_;
+  const size_t most_trunks_;
   mutable Latch latch_;
   std::map<TrunkName, Entry> entries_;
   Counter expired_;

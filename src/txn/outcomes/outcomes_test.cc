@@ -63,6 +63,22 @@ class KeptOutcomes : public Story {
   Outcomes::Hold hold_;
 };
 
+// OC3.
+TEST_F(KeptOutcomes, ANewTrunkTakesThePlaceOfOneThatIsGoneOrGoesWithoutRows) {
+  tell([&] {
+    stand_down();
+    Outcomes few(machine(), *database(), /*most_trunks=*/2);
+    Outcomes::Hold first = must(few.hold(a_trunk));
+    const Outcomes::Hold second = must(few.hold({.gateway = 8}));
+    EXPECT_EQ(must(few.hold({.gateway = 9}))->era(), no_era);
+    first.reset();
+    EXPECT_TRUE(few.hold({.gateway = 9}).status().is(Code::overloaded));  // The first may be on its way back.
+    ASSERT_OK(io::sleep_for(6s));
+    EXPECT_NE(must(few.hold({.gateway = 9}))->era(), no_era);
+    EXPECT_NE(second->era(), no_era);
+  });
+}
+
 TEST_F(KeptOutcomes, EveryKindOfCommitRecordsItsOwn) {
   tell({.limits = tiny_limits}, [&] {
     Teller teller(*database(), hold_);
