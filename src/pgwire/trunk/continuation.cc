@@ -86,7 +86,7 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
 
   std::optional<SessionValues> values = values_in(saved, ticket->session, term.signer, term.definitions);
   if (!values) return give_up(frame, "its saved state is not valid");
-  continuation = {*ticket, /*is_resumed=*/true, *values, *values, Standing::from_byte(note->standing)};
+  continuation = {*ticket, /*is_resumed=*/true, *values, *values, Standing::from_bits(note->standing)};
   continuation.standing.owes_ready &= frame.received == frame.marked;
 
   uint64_t answered = frame.answered;

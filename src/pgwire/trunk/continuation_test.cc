@@ -197,9 +197,11 @@ TEST(Continuation, AChainKeepsItsModesThroughALostBlock) {
     scene.gateway.fail_over();
     EXPECT_EQ(next_answer(client), "C(COMMIT) Z(T)");
     EXPECT_EQ(scene.rows(), "1");
+    EXPECT_EQ(ask(client, "LOCK t"), "C(LOCK TABLE) Z(T)");
+    scene.gateway.fail_over();
     EXPECT_EQ(retry_and_tell_modes(), "t,off");
 
-    ask(client, "ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY");
+    ask(client, "ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; TABLE t");
     scene.gateway.fail_over();
     ASSERT_OK(io::sleep_for(a_moment));
     scene.gateway.fail_over();
@@ -460,9 +462,56 @@ TEST(Continuation, ASwitchoverLetsOpenTransactionsFinishAndHoldsNewOnes) {
   });
 }
 
+TEST(Continuation, ASwitchoverFailsNoBlockThatHasDoneNothing) {
+  for (const char* ending : {"COMMIT AND CHAIN", "COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE"}) {
+    with_gateway([&](Scene& scene, TestClient& client) {
+      ask(client, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t (n) VALUES (1)");
+      io::TaskGroup switchover(scene.server.machine);
+      switchover.spawn([&] { scene.server.server->drain_gateways(); });
+      ASSERT_OK(io::sleep_for(a_moment));
+      EXPECT_THAT(ask(client, ending), testing::EndsWith("Z(T)"));
+      client.send(query_message("INSERT INTO t (n) VALUES (2); SHOW transaction_isolation"));
+      EXPECT_OK(switchover.join_until(io::after(a_moment)));
+      scene.gateway.fail_over();
+      EXPECT_EQ(next_answer(client), "C(INSERT 0 1) T D(serializable) C(SHOW) Z(T)");
+      ask(client, "ROLLBACK");
+      EXPECT_EQ(scene.rows(), "1");
+    });
+  }
+}
+
+TEST(Continuation, ASwitchoverServesTheSecondConnectionForWhichATransactionWaits) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    TestClient second = scene.gateway.log_in();
+    ask(second, "SELECT 1");
+    ask(client, "BEGIN; INSERT INTO t (n) VALUES (1)");
+    io::TaskGroup switchover(scene.server.machine);
+    switchover.spawn([&] { scene.server.server->drain_gateways(); });
+    ASSERT_OK(io::sleep_for(a_moment));
+    EXPECT_EQ(value_of(second, "SELECT 2"), "2");
+    EXPECT_EQ(ask(client, "COMMIT"), "C(COMMIT) Z(I)");
+    EXPECT_OK(switchover.join_until(io::after(a_moment)));
+    second.send(query_message("SELECT 3"));
+    EXPECT_EQ(second.replies(), "silence");
+  });
+}
+
+TEST(Continuation, ABlockThatHasDoneAnythingAtAllIsLost) {
+  for (const char* text :
+       {"INSERT INTO t (n) VALUES (1); BEGIN", "SET LOCAL lock_timeout = 1; BEGIN", "NOTIFY news; BEGIN",
+        "BEGIN; LOCK t", "BEGIN; LOCK t; BEGIN", "BEGIN; SAVEPOINT s", "BEGIN; SET LOCAL lock_timeout = 1",
+        "BEGIN; SELECT now()"}) {
+    with_gateway([&](Scene& scene, TestClient& client) {
+      ask(client, text);
+      scene.gateway.fail_over();
+      EXPECT_EQ(ask(client, "TABLE t"), "E(ERROR 40001) Z(E)") << text;
+    });
+  }
+}
+
 TEST(Continuation, ASwitchoverWaitsASecondAtMost) {
   with_gateway([](Scene& scene, TestClient& client) {
-    ask(client, "BEGIN");
+    ask(client, "BEGIN; LOCK t");
     const io::Instant start = io::now();
     scene.server.server->drain_gateways();
     EXPECT_LT(io::now() - start, 1s + a_moment);

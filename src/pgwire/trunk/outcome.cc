@@ -7,7 +7,7 @@
 //   16     Answered and replied, a byte of each in turn, from the lowest
 //   2      The size of the changes
 //   1      Flags
-//   1      The standing
+//   1      The lower bits of the standing
 #include "pgwire/trunk/outcome.h"
 
 #include <array>
@@ -31,7 +31,10 @@ void Outcome::encode(std::string& row) const {
     offsets[2 * byte + 1] = static_cast<uint8_t>(replied >> 8 * byte);
   }
   Encoder(row).put(session).put_raw(changes).put_raw(summary).put(offsets);
-  Encoder(row).put(static_cast<uint16_t>(changes.size())).put(flags).put(standing.to_byte());
+  Encoder(row)
+      .put(static_cast<uint16_t>(changes.size()))
+      .put(flags)
+      .put(static_cast<uint8_t>(standing.to_bits()));
 }
 
 std::optional<Outcome> Outcome::decode(Bytes row) {
@@ -50,7 +53,8 @@ std::optional<Outcome> Outcome::decode(Bytes row) {
   const auto flags = in.get<uint8_t>();
   outcome.has_answer = (flags & answer_flag) != 0;
   outcome.has_lost_unnamed = (flags & unnamed_flag) != 0;
-  outcome.standing = Standing::from_byte(in.get<uint8_t>());
+  outcome.standing = Standing::from_bits(in.get<uint8_t>());
+  outcome.standing.is_untouched = outcome.standing.transaction == Standing::Transaction::block;  // Chained.
   return outcome;
 }
 

@@ -112,7 +112,9 @@ sql::Failure Recorder::restore(const Continuation& continuation) {
   if (!term_.engine.may_begin_with_role_of(connection_.settings()))
     return failure(sqlstate::admin_shutdown,
                    "terminating connection because its user has lost the role that it had set");
-  if (standing.transaction == block || standing.transaction == failed_block) {
+  if (standing.is_untouched) {
+    if (sql::Failure failed = session_.begin_untouched_block(standing.modes)) return failed;
+  } else if (standing.transaction == block || standing.transaction == failed_block) {
     if (sql::Failure failed =
             session_.begin_lost_block(standing.modes, /*is_told=*/standing.transaction == failed_block))
       return failed;
@@ -120,6 +122,7 @@ sql::Failure Recorder::restore(const Continuation& continuation) {
   if (standing.transaction == implicit) {
     if (sql::Failure failed = session_.begin_lost_transaction(standing.modes.read_only)) return failed;
   }
+  connection_.session().show_idle();
   connection_.prepared().restore_unnamed(continuation.values.unnamed);
   connection_.resume({.skips_to_sync = standing.skips_to_sync,
                       .owes_ready = standing.owes_ready,
@@ -139,6 +142,7 @@ Standing Recorder::standing() const {
   } else {
     standing.transaction = session_.has_told_of_failure() ? failed_block : block;
     standing.modes = session_.modes_to_chain(/*commits=*/false);
+    standing.is_untouched = session_.is_in_untouched_block();
   }
   return standing;
 }
@@ -190,9 +194,11 @@ void Recorder::note_progress() {
   if (!knows_offsets()) return;
   gather_changes();
   const std::tuple place(stream_.reply_offset() + connection_.deferred_replies().size(), consumed(),
-                         standing().to_byte());
+                         standing().to_bits());
   if (place == std::exchange(last_checkpoint_, place) && next_changes_.empty()) return;
   const auto& [replied, answered, how] = place;
+  const bool is_outside = Standing::from_bits(how).transaction == Standing::Transaction::none;
+  sends_whole_transactions_ = std::exchange(was_outside_transaction_, is_outside) && is_outside;
   for (Change* change : {&of_profile_, &of_unnamed_, &of_sequences_}) {
     if (change->offset == Change::at_next_checkpoint) change->offset = replied;
   }
@@ -213,13 +219,13 @@ void Recorder::note_failure(const sql::SqlError& failure) {
     stream_.detach();  // RC3.
 }
 
-std::string Recorder::note_for(uint8_t standing) const {
+std::string Recorder::note_for(uint16_t standing) const {
   return encode_fields(Note{standing, term_.durable_end()});
 }
 
 bool Recorder::is_between_transactions() const {
   const sql::Session& session = connection_.session();
-  return (!session.is_in_transaction() || session.has_only_prepared()) &&
+  return (!session.is_in_transaction() || session.has_only_prepared() || session_.is_in_untouched_block()) &&
          transport_.replies().bytes().empty() && !connection_.settings().takes_replication_commands();
 }
 

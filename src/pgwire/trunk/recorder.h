@@ -50,9 +50,10 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   void note_failure(const sql::SqlError& failure) override;
 
   void on_detached() override { connection_.session().terminate(); }
-  std::string note_for(uint8_t standing) const override;
+  std::string note_for(uint16_t standing) const override;
   void on_changes_sent(uint64_t known_from) override { changes_known_from_ = known_from; }
   bool is_between_transactions() const override;
+  bool sends_whole_transactions() const override { return sends_whole_transactions_; }
   bool deserves_patience() const override;
 
   Bytes outcome() override;
@@ -82,7 +83,9 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   std::string next_changes_;  // They lead to `gathered_`, and go with the next checkpoint.
   int64_t state_bytes_ = 0;
   bool has_too_much_state_ = false;
-  std::tuple<uint64_t, uint64_t, uint8_t> last_checkpoint_;
+  bool was_outside_transaction_ = false;  // At the last checkpoint.
+  bool sends_whole_transactions_ = false;
+  std::tuple<uint64_t, uint64_t, uint16_t> last_checkpoint_;
 
   Change of_profile_;
   Change of_unnamed_;

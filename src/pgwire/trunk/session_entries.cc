@@ -162,16 +162,22 @@ int64_t put_settings(std::string& changes, const sql::SettingDefaults* before,
 
 }  // namespace
 
-uint8_t Standing::to_byte() const {
-  return static_cast<uint8_t>(raw(transaction) | (skips_to_sync ? 4 : 0) | (owes_ready ? 8 : 0) |
-                              (is_pinned ? 16 : 0) | (modes.read_only ? 32 : 0) | raw(modes.isolation) << 6);
+uint16_t Standing::to_bits() const {
+  return static_cast<uint16_t>(raw(transaction) | (skips_to_sync ? 4 : 0) | (owes_ready ? 8 : 0) |
+                               (is_pinned ? 16 : 0) | (modes.read_only ? 32 : 0) | raw(modes.isolation) << 6 |
+                               (is_untouched ? 256 : 0));
 }
 
-Standing Standing::from_byte(uint8_t byte) {
+Standing Standing::from_bits(uint16_t bits) {
   const TransactionOptions modes{
-      .isolation = std::min(static_cast<Isolation>(byte >> 6), Isolation::serializable),
-      .read_only = (byte & 32) != 0};
-  return {static_cast<Transaction>(byte & 3), (byte & 4) != 0, (byte & 8) != 0, (byte & 16) != 0, modes};
+      .isolation = std::min(static_cast<Isolation>(bits >> 6 & 3), Isolation::serializable),
+      .read_only = (bits & 32) != 0};
+  return {static_cast<Transaction>(bits & 3),
+          (bits & 4) != 0,
+          (bits & 8) != 0,
+          (bits & 16) != 0,
+          modes,
+          (bits & 256) != 0};
 }
 
 void put_ticket(std::string& changes, const Ticket& ticket, const Signer& signer) {

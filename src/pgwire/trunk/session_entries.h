@@ -21,8 +21,8 @@ namespace spillway::pgwire::trunk {
 struct Standing {
   enum class Transaction : uint8_t { none, implicit, block, failed_block };
 
-  uint8_t to_byte() const;
-  static Standing from_byte(uint8_t byte);
+  uint16_t to_bits() const;
+  static Standing from_bits(uint16_t bits);
 
   Transaction transaction = Transaction::none;
   bool skips_to_sync = false;
@@ -31,11 +31,12 @@ struct Standing {
   // Of a block. They are those with which AND CHAIN would go on.
   // An implicit transaction is read-only if it has only read so far.
   TransactionOptions modes{.isolation = Isolation::read_committed};
+  bool is_untouched = false;  // Its block has done nothing, and so is not lost with the session.
 };
 
 // Mark::note.
 struct Note {
-  uint8_t standing = 0;
+  uint16_t standing = 0;
   Lsn durable_end{};
 
   static auto fields(auto& n) { return std::tie(n.standing, n.durable_end); }

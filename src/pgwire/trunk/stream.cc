@@ -43,8 +43,11 @@ Stream::~Stream() {
 
 Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) {
   while (!is_shut_down_) {
-    const bool is_held = trunk_->is_draining() && owner_ != nullptr && owner_->is_between_transactions();
-    if (input_taken_ < input_.size() && !is_held) {
+    const auto is_held = [this] {
+      return trunk_->is_draining() && owner_ != nullptr && owner_->is_between_transactions() &&
+             !(owner_->sends_whole_transactions() && trunk_->lets_whole_transaction_pass());
+    };
+    if (input_taken_ < input_.size() && !is_held()) {
       if (split_ > read_) buffer = buffer.first(std::min<uint64_t>(buffer.size(), split_ - read_));
       const size_t count = input_.copy(buffer.data(), buffer.size(), input_taken_);
       input_taken_ += count;

@@ -30,7 +30,7 @@ struct Origin {
 struct Checkpoint {
   uint64_t replied = 0;
   uint64_t answered = 0;
-  uint8_t standing = 0;
+  uint16_t standing = 0;
   std::string changes;
 };
 
@@ -47,10 +47,12 @@ class Stream final : public GatewaySocket {
    public:
     // It may be called on the session's own task, and must not wait.
     virtual void on_detached() = 0;
-    virtual std::string note_for(uint8_t standing) const = 0;
+    virtual std::string note_for(uint16_t standing) const = 0;
     // Of a Mark with changes: a gateway that has received so much of the replies has that Mark too.
     virtual void on_changes_sent(uint64_t known_from) = 0;
     virtual bool is_between_transactions() const = 0;
+    // Its last request did so, and so its next is likely to.
+    virtual bool sends_whole_transactions() const = 0;
     // Whether a switchover should wait for it, unless it is between transactions.
     virtual bool deserves_patience() const = 0;
 
@@ -114,6 +116,9 @@ class Stream final : public GatewaySocket {
   void note_room() { writable_.wake(); }
   // Whether it would lose anything by a switchover now, and may soon be past that.
   bool is_busy() const;
+  bool is_busy_in_steps() const {
+    return is_busy() && owner_ != nullptr && !owner_->sends_whole_transactions();
+  }
 
   Origin origin;  // It is set before the stream is shown to any other thread.
   LastCommit last_commit;

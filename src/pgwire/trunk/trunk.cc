@@ -147,8 +147,23 @@ void Trunk::count_session(bool begins) {
   session_ended_.notify();
 }
 
-void Trunk::drain(io::Deadline deadline) {
+void Trunk::finish_open_transactions(io::Deadline deadline) {
   is_draining_ = true;
+  drain_began_ = io::now();
+  const auto is_open = [](const auto& entry) { return entry.second->is_busy_in_steps(); };
+  while (std::ranges::any_of(streams_, is_open) && io::now() < deadline &&
+         io::sleep_for(between_looks).ok()) {
+  }
+}
+
+bool Trunk::lets_whole_transaction_pass() {
+  if (!holds_all_) time_of_passing_ = io::now() - drain_began_;
+  return !holds_all_;
+}
+
+void Trunk::drain(io::Deadline deadline) {
+  holds_all_ = true;
+  deadline += time_of_passing_;
   const auto is_done = [this] {
     return channel_ == nullptr ||
            (std::ranges::none_of(streams_, [](const auto& entry) { return entry.second->is_busy(); }) &&

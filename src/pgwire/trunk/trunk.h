@@ -34,7 +34,11 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
 
   // Returns when all its sessions have ended. It calls `release` once it no longer uses the channel.
   Status run(io::WorkerSet& workers, std::shared_ptr<Trunk> predecessor, absl::FunctionRef<void()> release);
-  // Returns when no stream is busy and all replies have left, or at the deadline.
+  // The two stages of a switchover. The first returns when no transaction that is sent in steps is open. Whole ones
+  // go on meanwhile, since the client of such a transaction may be waiting for its second connection.
+  void finish_open_transactions(io::Deadline deadline);
+  // Returns when no stream is busy and all replies have left. It waits beyond the deadline for as long as requests
+  // were let pass, since one of those may have opened a transaction after all.
   void drain(io::Deadline deadline);
 
   // These are for any thread.
@@ -54,6 +58,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   io::Instant end_of_absence() const;
   Outbox& outbox() { return outbox_; }
   bool is_draining() const { return is_draining_; }
+  bool lets_whole_transaction_pass();  // While it drains.
   void count_session(bool begins);
   void forget(StreamId id);
 
@@ -83,6 +88,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   size_t sessions_ = 0;
   io::Signal session_ended_;
   bool is_draining_ = false;
+  bool holds_all_ = false;
+  io::Instant drain_began_;
+  io::Duration time_of_passing_{};
   std::atomic<bool> is_open_ = true;
   Latch latch_;  // For the next one, against other threads.
   io::Channel* channel_;

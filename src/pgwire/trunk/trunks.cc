@@ -131,7 +131,12 @@ std::vector<std::shared_ptr<Trunk>> Trunks::stop_taking_trunks() {
 
 void Trunks::drain(io::Deadline deadline) {
   io::TaskGroup draining(environment_);
-  for (const std::shared_ptr<Trunk>& trunk : stop_taking_trunks())
+  const std::vector<std::shared_ptr<Trunk>> trunks = stop_taking_trunks();
+  const io::Deadline half_time = io::after((deadline - io::now()) / 2);
+  for (const std::shared_ptr<Trunk>& trunk : trunks)
+    draining.spawn_on(trunk->worker(), [trunk, half_time] { trunk->finish_open_transactions(half_time); });
+  draining.join();
+  for (const std::shared_ptr<Trunk>& trunk : trunks)
     draining.spawn_on(trunk->worker(), [trunk, deadline] { trunk->drain(deadline); });
   draining.join();
 }

@@ -29,7 +29,7 @@ class Trunks {
 
   // Trunks run in `tasks`, which must be cancelled and joined after close() and before the term ends.
   void open(Term& term, io::TaskGroup& tasks);
-  // For a switchover. No new transaction begins from now on, and it waits for those that are under way.
+  // For a switchover. It waits for the transactions that are under way, and afterwards no new one begins.
   void drain(io::Deadline deadline);
   // No client hears anything more from this node.
   void close();

@@ -179,6 +179,7 @@ void SessionState::begin_statement(std::string_view text, Message message) {
     follow_server_defaults();
   }
   block.set_error_may_be_hidden(false);
+  block.note_start_of_statement();
   const io::Duration waited = std::exchange(time_in_line_, {});
   if (waited > io::Duration() || queue_refusal != QueueRefusal::none) [[unlikely]] {
     if (kind_of_statement(text) == StatementKind::work) charge_wait_for_turn(waited);

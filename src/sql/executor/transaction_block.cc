@@ -50,7 +50,7 @@ void TransactionBlock::begin(int64_t now) {
   // READ ONLY is enforced here rather than in the engine, since a savepoint can take it back.
   or_fail(transaction_.begin({.isolation = options_.isolation}));
   state_ = State::implicit;
-  has_ended_a_step_ = wants_no_block_ = false;
+  has_ended_a_step_ = wants_no_block_ = has_finished_statement_ = false;
   start_time_ = now;
 }
 

@@ -125,6 +125,7 @@ class TransactionBlock {
   }
   // After a statement has run, and before it answers.
   void finish_statement(Execution& execution) {
+    has_finished_statement_ = true;
     rethrow_torn_call();
     if (!sharing_) return;
     sharing_->triggers.end_writes();
@@ -137,7 +138,11 @@ class TransactionBlock {
 
   void begin(int64_t now);
   void make_implicit_block();
+  // Whether nothing has come since the BEGIN or AND CHAIN that has begun it. Another like it would do as well.
+  bool is_untouched() const { return is_untouched_ && state_ == State::explicit_block && !loss_; }
+  void note_start_of_statement() { is_untouched_ = false; }
   void make_explicit() {
+    is_untouched_ = !has_finished_statement_ && !is_under_way();
     if (!has_failed()) state_ = State::explicit_block;
   }
   void commit() { commit_with(nullptr); }
@@ -313,6 +318,8 @@ class TransactionBlock {
 
   State state_ = State::none;
   bool has_queried_ = false;
+  bool has_finished_statement_ = false;
+  bool is_untouched_ = false;
   bool has_ended_a_step_ = false;
   bool wants_no_block_ = false;
   bool has_had_savepoints_ = false;  // The client may not have heard of a RELEASE.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "sql/executor/session_state.h"
+#include "sql/statements/transactions.h"
 
 namespace spillway::sql {
 namespace {
@@ -38,6 +39,8 @@ bool Resumption::has_told_of_failure() const {
   const TransactionBlock& block = session_.state_->block;
   return block.has_failed() && !block.has_untold_loss();
 }
+
+bool Resumption::is_in_untouched_block() const { return session_.state_->block.is_untouched(); }
 
 TransactionOptions Resumption::modes_to_chain(bool commits) const {
   return session_.state_->block.options_to_chain(commits);
@@ -102,6 +105,14 @@ Failure Resumption::restore(const SessionProfile& profile, const SequenceValues&
   return nullptr;
 } catch (const SqlError& error) {
   return std::make_unique<SqlError>(error);
+}
+
+Failure Resumption::begin_untouched_block(const TransactionOptions& modes) try {
+  SessionState& state = *session_.state_;
+  begin_chained_block(state, modes, state.settings.show("transaction_deferrable"));
+  return nullptr;
+} catch (const SqlError& error) {
+  return std::make_unique<SqlError>(sqlstate::cannot_connect_now, error.message);
 }
 
 Failure Resumption::begin_lost_block(const TransactionOptions& modes, bool is_told) {

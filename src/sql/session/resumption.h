@@ -39,6 +39,8 @@ class Resumption {
   // Whether its block has failed, and its client has had an error for that.
   bool has_told_of_failure() const;
   bool has_only_read() const { return session_.has_only_read_; }  // In its implicit transaction.
+  // Whether it is in a block that has done nothing, and so can begin again elsewhere.
+  bool is_in_untouched_block() const;
   TransactionOptions modes_to_chain(bool commits) const;
   // True if that has changed them.
   bool update(SequenceValues& values) const;
@@ -55,6 +57,7 @@ class Resumption {
   // In place of the block or the implicit transaction that the client had open (transaction_loss.h).
   [[nodiscard]] Failure begin_lost_block(const TransactionOptions& modes, bool is_told);
   [[nodiscard]] Failure begin_lost_transaction(bool has_only_read);
+  [[nodiscard]] Failure begin_untouched_block(const TransactionOptions& modes);
   [[nodiscard]] Failure restore(const SessionTraces& traces);
 
  private:

@@ -24,6 +24,11 @@ std::unique_ptr<Command> plan_begin(std::string_view tag, const ast::Transaction
   return make_action(tag, begin, Dependency::none);
 }
 
+std::string_view name_of_isolation(Isolation isolation) {
+  if (isolation == Isolation::serializable) return "serializable";
+  return isolation == Isolation::snapshot ? "repeatable read" : "read committed";
+}
+
 class EndTransaction final : public Command {
  public:
   EndTransaction(bool commits, bool chains) : commits_(commits), chains_(chains) {}
@@ -45,21 +50,11 @@ class EndTransaction final : public Command {
     // From here on an error would be taken for that of the commit. The next statement notices what has come.
     const auto finish = io::InterruptScope::uninterruptible();
     const auto refusal = MemoryRefusal::forbidden();
-    session.begin_chained_transaction();
-    session.block.make_explicit();
-    session.set_setting("transaction_isolation", name_of(options.isolation), true);
-    session.set_setting("transaction_read_only", options.read_only ? "on" : "off", true);
-    session.set_setting("transaction_deferrable", deferrable, true);
-    session.block.note_chained();
+    begin_chained_block(session, options, deferrable);
     return completion;
   }
 
  private:
-  static std::string_view name_of(Isolation isolation) {
-    if (isolation == Isolation::serializable) return "serializable";
-    return isolation == Isolation::snapshot ? "repeatable read" : "read committed";
-  }
-
   Completion end(SessionState& session) const {
     using Place = SessionState::Place;
     TransactionBlock& block = session.block;
@@ -122,6 +117,16 @@ std::vector<ObjectId> foreign_keys_named(const ast::ObjectName& name, bool is_de
 }
 
 }  // namespace
+
+void begin_chained_block(SessionState& session, const TransactionOptions& modes,
+                         std::string_view deferrable) {
+  session.begin_chained_transaction();
+  session.block.make_explicit();
+  session.set_setting("transaction_isolation", name_of_isolation(modes.isolation), true);
+  session.set_setting("transaction_read_only", modes.read_only ? "on" : "off", true);
+  session.set_setting("transaction_deferrable", deferrable, true);
+  session.block.note_chained();
+}
 
 std::unique_ptr<Command> plan_transaction_control(const ast::TransactionStmt& statement) {
   using enum ast::TransactionStmt::Kind;

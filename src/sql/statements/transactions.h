@@ -8,6 +8,9 @@
 
 namespace spillway::sql {
 
+// With these modes, whatever the session's defaults are.
+void begin_chained_block(SessionState& session, const TransactionOptions& modes, std::string_view deferrable);
+
 std::unique_ptr<Command> plan_transaction_control(const ast::TransactionStmt& statement);
 
 bool begins_block(const ast::Stmt& statement);
