@@ -513,6 +513,21 @@ TEST(Gateway, DrainingClosesAClientOnlyBetweenTransactions) {
   });
 }
 
+TEST(Gateway, DrainingWaitsForARequestThatWasFlushedMidway) {
+  with_scene({.drain_timeout = 1s}, [](Scene& scene) {
+    TestClient client = scene.log_in();
+    client.send(pay);
+    scene.a.frames();
+    scene.a.send({frames::Reply{first, done}, frames::Mark{first, login_bytes + pay.size()}});
+    io::TaskGroup draining(scene.machine);
+    draining.spawn([&] { scene.gateway->drain(); });
+    EXPECT_EQ(client.replies(3s), "C(DONE) silence");
+    scene.a.send({frames::Reply{first, ready}});
+    EXPECT_EQ(client.replies(), "Z(I)");
+    EXPECT_EQ(client.replies(), "E(FATAL 57P01) closed");
+  });
+}
+
 TEST(MessageWalker, FindsTheSameEndsHoweverTheBytesAreCut) {
   const std::string bytes = frame('1') + done + frame('D', std::string(300, 'x')) + frame('Z', "T");
   for (size_t piece = 1; piece <= bytes.size(); ++piece) {

@@ -186,7 +186,7 @@ void Stream::note_outage(io::Instant now) {
 
 void Stream::end_between_transactions() {
   is_draining_ = true;
-  if (bookmark_ && !is_in_transaction_ && !is_in_doubt()) end(Farewell::stopping);
+  if (bookmark_ && !is_in_transaction_ && !owes_ready_ && !is_in_doubt()) end(Farewell::stopping);
 }
 
 // ST3.
@@ -248,6 +248,7 @@ void Stream::take(const frames::Reply& frame) {
   replies_.append(frame.bytes, [this](char type, char last_byte) {
     if (type == 'R') ++challenges_;  // Those that end a login come together with its Mark.
     if (type == 'Z') is_in_transaction_ = last_byte != 'I';
+    if (type != 'A') owes_ready_ = type != 'Z';
     if (type == 'E') cancelled_ = 0;  // One cancel request stops one request at most.
     if (type == 'G' || type == 'H' || type == 'W') is_copying_ = true;
   });

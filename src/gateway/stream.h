@@ -105,6 +105,7 @@ class Stream {
   bool has_sent_close_ = false;
   bool is_copying_ = false;
   bool is_in_transaction_ = false;
+  bool owes_ready_ = false;  // Replies have come since the last ReadyForQuery, as after a Flush.
   bool is_draining_ = false;
 
   RequestBuffer requests_;

@@ -52,6 +52,21 @@ TEST(SavedSession, ItKnowsTheSettingsThatItHasResetOrSetForOneTransaction) {
   });
 }
 
+TEST(SavedSession, ItCanChangeItsOwnPasswordAgain) {
+  with_server({.password = "secret"}, [](TestServer& server) {
+    TestGateway gateway(server);
+    TestClient administrator = gateway.open();
+    ASSERT_EQ(administrator.log_in_with("secret", startup_packet(), 5s), "ready");
+    ask(administrator, "CREATE DATABASE till ALIAS_OF spillway; CREATE ROLE till LOGIN PASSWORD 'first'");
+    TestClient client = gateway.open();
+    ASSERT_EQ(client.log_in_with("first", startup_packet("till", "user"), 5s), "ready");
+    for (const char* password : {"second", "third"}) {
+      EXPECT_EQ(ask(client, fmt::format("ALTER ROLE till PASSWORD '{}'", password)), "C(ALTER ROLE) Z(I)");
+      gateway.fail_over();
+    }
+  });
+}
+
 TEST(SavedSession, ASessionWhoseTemporaryTablesAreGoneGoesOn) {
   const std::string create = "CREATE TEMP TABLE own (id serial)";
   for (const auto& [earlier, last] :

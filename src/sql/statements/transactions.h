@@ -2,11 +2,15 @@
 #pragma once
 
 #include <memory>
+#include <string_view>
 
+#include "spillway/transaction.h"
 #include "sql/executor/command.h"
 #include "sql/parser/ast/statements.h"
 
 namespace spillway::sql {
+
+class SessionState;
 
 // With these modes, whatever the session's defaults are.
 void begin_chained_block(SessionState& session, const TransactionOptions& modes, std::string_view deferrable);

@@ -192,13 +192,13 @@ std::string export_snapshot(Call call) {
 }
 
 bool cancel_backend(Call call, int64_t pid) {
-  return send_signal(session_of(call), static_cast<int32_t>(pid), Signal::cancel);
+  return send_signal(Execution::of(call.context), static_cast<int32_t>(pid), Signal::cancel);
 }
 
 bool terminate_and_wait(Call call, int64_t pid, int64_t timeout_ms) {
   if (timeout_ms < 0) fail(sqlstate::numeric_value_out_of_range, R"("timeout" must not be negative)");
   SessionState& caller = session_of(call);
-  if (!send_signal(caller, static_cast<int32_t>(pid), Signal::terminate)) return false;
+  if (!send_signal(Execution::of(call.context), static_cast<int32_t>(pid), Signal::terminate)) return false;
   const io::Instant start = io::now();
   while (timeout_ms > 0 && caller.activity.registry().visit(static_cast<int32_t>(pid), [](Activity&) {})) {
     if (std::chrono::floor<std::chrono::milliseconds>(io::now() - start).count() >= timeout_ms) {

@@ -1,6 +1,7 @@
 #include "sql/system/signals.h"
 
 #include "sql/activity/registry.h"
+#include "sql/executor/execution.h"
 #include "sql/executor/session_state.h"
 #include "txn/outcomes/recording.h"
 
@@ -46,8 +47,9 @@ bool await_stops(SessionState& caller, int32_t id) {
 
 }  // namespace
 
-bool send_signal(SessionState& caller, int32_t backend_id, Signal signal) {
-  txn::try_to_record_outcome(caller.transaction);  // SG2.
+bool send_signal(const Execution& execution, int32_t backend_id, Signal signal) {
+  SessionState& caller = execution.session();
+  if (!execution.has_helpers()) txn::try_to_record_outcome(caller.transaction);  // SG2.
   const Authority& user = caller.rights.authority_to("stop sessions");
   ActivityRegistry& sessions = caller.activity.registry();
   Delivery delivery = signal_present_session(sessions, user, backend_id, signal);

@@ -6,7 +6,7 @@
 #include <cstdint>
 
 namespace spillway::sql {
-class SessionState;
+class Execution;
 }
 
 namespace spillway::sql::system {
@@ -14,6 +14,6 @@ namespace spillway::sql::system {
 enum class Signal : uint8_t { cancel, terminate };
 
 // False, with a warning, if there is no such session, or its gateway might bring it back.
-bool send_signal(SessionState& caller, int32_t backend_id, Signal signal);
+bool send_signal(const Execution& execution, int32_t backend_id, Signal signal);
 
 }  // namespace spillway::sql::system
