@@ -113,6 +113,19 @@ struct BufferPool::Parts {
             standbys_fetches ? nullptr : &other_pool};
   }
 
+  // The loader has let go of the latch when it returns, and a standby's replay may drop the page just then (U1).
+  Result<SharedPage> load(PinnedPage& pinned, const Need& need, io::Deadline deadline) {
+    while (true) {
+      const io::Instant start = io::now();
+      RETURN_IF_ERROR(loader.load(pinned, need, deadline));
+      counters.miss_waits.record(io::now() - start);
+      SharedPage page = pinned.shared();
+      if (!satisfies(directory[pinned.id()], need)) continue;
+      note_use(frames, *page, need);
+      return page;
+    }
+  }
+
   const uint64_t cache_bytes;
   const bool is_inherited;
   Counters counters;
@@ -150,22 +163,18 @@ BufferPool::BufferPool(io::Environment& environment, log::TailView& tail, page::
 BufferPool::~BufferPool() = default;
 
 Result<PinnedPage> BufferPool::pin(PageId id, const Need& need, io::Deadline deadline) {
+  CHECK(!parts_->standbys_fetches || !need.keys);  // U1.
   PinnedPage pinned(id, parts_->directory[id]);
-  if (try_shared(id, need)) [[likely]] {
-    return pinned;
+  if (!try_shared(id, need)) [[unlikely]] {
+    RETURN_IF_ERROR(parts_->load(pinned, need, deadline).status());
   }
-  const io::Instant start = io::now();
-  RETURN_IF_ERROR(parts_->loader.load(pinned, need, deadline));
-  parts_->counters.miss_waits.record(io::now() - start);
-  note_use(parts_->frames, *pinned.shared(), need);
   return pinned;
 }
 
 Result<SharedPage> BufferPool::await_shared(PageId id, const Need& need, io::Deadline deadline) {
-  while (true) {
-    ASSIGN_OR_RETURN(const PinnedPage pinned, pin(id, need, deadline));
-    if (SharedPage page = pinned.shared(); satisfies(parts_->directory[id], need)) return page;
-  }
+  PinnedPage pinned(id, parts_->directory[id]);
+  if (SharedPage page = try_shared(id, need)) return page;
+  return parts_->load(pinned, need, deadline);
 }
 
 Status BufferPool::await_whole_group(Lsn record, io::Deadline deadline) {

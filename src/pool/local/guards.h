@@ -1,5 +1,6 @@
 // Guards are the only way to a page. All of them move, and none copies.
-//   U1. A pinned page stays resident. Pins may be held across a suspension.
+//   U1. A pinned page stays resident. Pins may be held across a suspension. But a standby's replay drops a
+//       slice whatever its pins, so there a slice is had only under a latch, from BufferPool::await_shared().
 //   U2. A latched page stays resident too, so a latch may outlive the pin that it came from. It is a
 //       spin latch: never hold one across a suspension, and never take the same one twice.
 //   U3. A slice moves to another frame when it is widened, grows, or its slab is swept. Keep no pointer
