@@ -155,9 +155,11 @@ Status ControlFile::allocate(size_t blocks) {
     ASSIGN_OR_RETURN(file_, disk.open(path(), {.create = true, .direct = true}));
   }
   RETURN_IF_ERROR(file_->allocate(0, offset_of(0, blocks)));
-  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", file_->sync()));
-  const Status synced = disk.sync_directory(directory_);
-  if (synced.is(Code::overloaded)) return synced;  // There was no descriptor, so no sync has been tried.
+  Status synced = file_->sync();
+  if (synced.ok()) synced = disk.sync_directory(directory_);
+  // Without a descriptor no sync has been tried. On a full disk only the new room is in doubt, and the next attempt
+  // takes that again before it writes both copies.
+  if (synced.is(Code::overloaded) || synced.is(Code::disk_full)) return synced;
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", synced));
   allocated_blocks_ = blocks;
   return {};

@@ -74,6 +74,27 @@ TEST(ControlFile, GrowsWithTheLineageAndEitherCopyIsEnough) {
   });
 }
 
+TEST(ControlFile, ASyncThatFindsTheDiskFullFailsTheSaveAndStopsNobody) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    io::Machine& machine = simulation.add_machine("keeper");
+    ASSERT_OK(machine.disk().create_directories("/log"));
+    ControlFile control(machine, ClusterId{1}, "/log");
+    const ControlState state{.segment_bytes = MiB};
+    machine.disk().fail_next_sync(Code::disk_full);
+    EXPECT_CODE(control.save(state), Code::disk_full);
+    machine.disk().set_too_full_to_sync_names(true);
+    EXPECT_CODE(control.save(state), Code::disk_full);
+    ASSERT_TRUE(machine.is_up());
+
+    machine.disk().set_too_full_to_sync_names(false);
+    ASSERT_OK(control.save(state));
+    machine.crash();
+    machine.restart();
+    EXPECT_TRUE(must(ControlFile(machine, ClusterId{1}, "/log").load()).has_value());
+  });
+}
+
 TEST(ControlFile, IsNotTakenForDamagedForWantOfADescriptor) {
   io::Simulation simulation(1);
   simulation.run([&] {

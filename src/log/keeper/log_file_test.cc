@@ -143,6 +143,40 @@ TEST(LogFile, ASegmentThatCouldNotBeOpenedOnAFullDiskIsRetiredLikeAnyOther) {
   });
 }
 
+TEST(LogFile, ASegmentWhoseNameFindsTheDiskFullIsRefusedUntilThereIsRoom) {
+  with_log(1, [](OneLog& log, io::Random&) {
+    io::SimulatedDisk& disk = log.machine().disk();
+    const auto provide = [&] { return log.segments().provide(8, [] { return true; }); };
+    disk.set_too_full_to_sync_names(true);
+    EXPECT_CODE(provide(), Code::disk_full);
+    EXPECT_OK(log.segments().retire_before(1, 8));
+    EXPECT_CODE(provide(), Code::disk_full);
+    EXPECT_EQ(log.segments().find(8), nullptr);
+    ASSERT_TRUE(log.machine().is_up());
+
+    disk.set_too_full_to_sync_names(false);
+    ASSERT_OK(provide());
+    log.machine().crash();
+    log.machine().restart();
+    EXPECT_EQ(std::ranges::count(disk.paths(), "/log/000000000008.log"), 1);
+  });
+}
+
+TEST(LogFile, WhatAKilledProcessLeftIsMadeDurableThoughTheFirstSyncFindsTheDiskFull) {
+  with_log(1, [](OneLog& log, io::Random&) {
+    io::SimulatedDisk& disk = log.machine().disk();
+    const std::string path = "/log/000000000000.log";
+    const std::string left(16 * KiB, 'x');
+    ASSERT_OK(must(disk.open(path, {}))->write(0, left));
+    disk.fail_next_sync(Code::disk_full);
+    ASSERT_OK(Segments(log.machine(), "/log", 16 * KiB).open());
+    ASSERT_TRUE(log.machine().is_up());
+    log.machine().crash();
+    log.machine().restart();
+    EXPECT_TRUE(must(disk.read_file(path)) == left);
+  });
+}
+
 TEST(LogFile, ARecycledSegmentHoldsNothing) {
   with_log(1, [](OneLog& log, io::Random&) {
     const size_t whole_segment = log.segments().payload_bytes() - group_of("x").size() + 1;

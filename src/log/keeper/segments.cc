@@ -8,6 +8,8 @@
 
 #include "base/check.h"
 #include "base/units.h"
+#include "io/inherited_file.h"
+#include "log/keeper/overwrite.h"
 
 namespace spillway::log {
 namespace {
@@ -72,13 +74,19 @@ void Segments::adopt_spare(uint64_t index) {
 
 // Without a descriptor for the directory no sync has been tried, so nothing is in doubt.
 Status Segments::sync_names() {
+  has_unsynced_names_ = true;
   Status synced = environment_.disk().sync_directory(directory_);
   if (synced.is(Code::overloaded)) spdlog::error("the log cannot grow for now: {}", synced);
   while (synced.is(Code::overloaded)) {
     RETURN_IF_ERROR(io::sleep_for(wait_for_a_descriptor));
     synced = environment_.disk().sync_directory(directory_);
   }
-  return environment_.halt_unless_synced("the log", synced);
+  // Unlike a file's content, names are not dropped by a failed sync. ext4, XFS and btrfs keep them for their journal,
+  // or else shut down, and then the next sync fails too.
+  if (synced.is(Code::disk_full)) return synced;
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the log", synced));
+  has_unsynced_names_ = false;
+  return {};
 }
 
 Status Segments::open_segment(uint64_t index, bool is_new) {
@@ -87,7 +95,7 @@ Status Segments::open_segment(uint64_t index, bool is_new) {
                    environment_.disk().open(path_of(index, segment_extension), {.direct = true}));
   ASSIGN_OR_RETURN(const uint64_t size, file->size());
   if (size < segment_bytes_) RETURN_IF_ERROR(file->allocate(0, segment_bytes_));
-  Status synced = file->sync();
+  Status synced = is_new ? file->sync() : io::sync_inherited_file(*file);
   if (is_new && synced.is(Code::disk_full)) return synced;  // The next attempt makes another file.
   RETURN_IF_ERROR(environment_.halt_unless_synced("the log", synced));
   files_[index] = std::move(file);
@@ -122,15 +130,18 @@ Lsn Segments::skip_missing(Lsn position) const {
 Status Segments::provide(uint64_t index, absl::FunctionRef<bool()> in_a_hurry) {
   const std::lock_guard guard(changing_);
   if (files_.contains(index)) return {};
+  // While the disk refuses that, no file is made only to be removed again.
+  if (unopened_.contains(index) && has_unsynced_names_) RETURN_IF_ERROR(sync_names());
   RETURN_IF_ERROR(remove_if_unopened(index));
   if (spares_.empty()) RETURN_IF_ERROR(make_spare(index, in_a_hurry));
 
   io::Disk& disk = environment_.disk();
-  if (std::exchange(has_unsynced_retirements_, false)) RETURN_IF_ERROR(sync_names());
+  if (has_unsynced_names_) RETURN_IF_ERROR(sync_names());  // G2.
   const Status renamed =
       disk.rename(path_of(spares_.back(), spare_extension), path_of(index, segment_extension));
   if (is_done(renamed)) spares_.pop_back();
   RETURN_IF_ERROR(renamed);
+  unopened_.insert(index);
   RETURN_IF_ERROR(sync_names());
   CHECK(!files_.contains(index));
   return open_segment(index, /*is_new=*/true);
@@ -161,12 +172,16 @@ Status Segments::make_spare(uint64_t index, absl::FunctionRef<bool()> in_a_hurry
 Status Segments::retire_before(uint64_t index, size_t most_files) {
   const std::lock_guard guard(changing_);
   io::Disk& disk = environment_.disk();
-  while (!unopened_.empty() && *unopened_.begin() < index)
-    RETURN_IF_ERROR(remove_if_unopened(*unopened_.begin()));
+  while (!unopened_.empty() && *unopened_.begin() < index) {
+    const uint64_t oldest = *unopened_.begin();
+    // A disk that is too full for the sync needs what follows all the more.
+    const Status removed = remove_if_unopened(oldest);
+    if (!removed.is(Code::disk_full) || unopened_.contains(oldest)) RETURN_IF_ERROR(removed);
+  }
   while (!files_.empty() && files_.begin()->first < index) {
     const uint64_t oldest = files_.begin()->first;
     const Status renamed = disk.rename(path_of(oldest, segment_extension), path_of(oldest, spare_extension));
-    has_unsynced_retirements_ = true;
+    has_unsynced_names_ = true;
     if (is_done(renamed)) files_.erase(oldest);
     RETURN_IF_ERROR(renamed);
     if (std::ranges::find(spares_, oldest) == spares_.end()) spares_.push_back(oldest);
@@ -194,7 +209,7 @@ Status Segments::check_names() {
 
 Status Segments::remove_all() {
   RETURN_IF_ERROR(retire_before(UINT64_MAX, 0));
-  return sync_names();
+  return overwrite_or_halt(environment_, [this] { return sync_names(); });
 }
 
 }  // namespace spillway::log

@@ -70,7 +70,7 @@ class Segments {
   // Files with a segment's name that could not be opened, such as a short one on a full disk.
   std::set<uint64_t> unopened_;
   std::atomic<bool> has_lost_a_name_ = false;
-  bool has_unsynced_retirements_ = false;
+  bool has_unsynced_names_ = false;
 };
 
 }  // namespace spillway::log

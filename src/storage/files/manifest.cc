@@ -21,6 +21,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "io/inherited_file.h"
 #include "log/protocol/encoding.h"
 
 namespace spillway::storage {
@@ -238,7 +239,7 @@ Result<ManifestFiles::Header> ManifestFiles::open_copy(size_t copy) {
   ASSIGN_OR_RETURN(files_[copy],
                    environment_.disk().open(path_of(directory_, copy), {.create = true, .in_place = true}));
   // A process that was killed may have left it unsynced, and we are about to rely on it.
-  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", files_[copy]->sync()));
+  RETURN_IF_ERROR(environment_.halt_unless_synced("the manifest", io::sync_inherited_file(*files_[copy])));
   return read_header(*files_[copy]);
 }
 
