@@ -8,6 +8,7 @@
 #include "gateway/trunk_group.h"
 #include "io/tasks/priority.h"
 #include "io/tasks/run_task.h"
+#include "io/tasks/stack.h"
 #include "io/tls.h"
 #include "pgwire/login/greeting.h"
 
@@ -27,7 +28,8 @@ constexpr io::Duration time_for_last_transactions = 5s;
 size_t most_sockets(const io::Environment& environment) {
   constexpr uint64_t descriptors_for_links = 512;
   const uint64_t limit = environment.process().descriptor_limit;
-  return limit - std::min(limit / 4, descriptors_for_links);
+  return std::min<uint64_t>(limit - std::min(limit / 4, descriptors_for_links),
+                            io::most_clients_with_stacks());
 }
 
 Result<std::optional<io::TlsContext>> tls_for(const Options& options) {
@@ -191,8 +193,10 @@ struct Gateway::Parts {
 Result<std::unique_ptr<Gateway>> Gateway::start(io::Environment& environment, Options options) {
   const size_t sockets = most_sockets(environment);
   if (const size_t most = sockets - std::min(spare_sockets, sockets / 8); options.max_connections > most) {
-    spdlog::warn("taking only {} clients, not {}: raise the limit on descriptors (ulimit -n)", most,
-                 options.max_connections);
+    spdlog::warn(
+        "taking only {} clients, not {}: raise the limit on descriptors (ulimit -n) or on mappings "
+        "(vm.max_map_count)",
+        most, options.max_connections);
     options.max_connections = most;
   }
   if (options.links_per_worker > frames::max_trunks / environment.worker_count())

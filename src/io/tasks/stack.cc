@@ -3,7 +3,9 @@
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
+#include <fstream>
 #include <mutex>
 
 #include "base/bytes.h"
@@ -45,17 +47,36 @@ SpareStacks& spare_stacks(StackSize size) {
   return size == StackSize::small ? small : large;
 }
 
+// MADV_GUARD_INSTALL, of Linux 6.13. Such a guard lies in the page table, and is no mapping of its own.
+constexpr int install_guard = 102;
+
+bool has_guards_within_mappings() {
+  static const bool has = madvise(nullptr, 0, install_guard) == 0;  // It looks at the advice first.
+  return has;
+}
+
 char* map_stack(size_t bytes) {
-  void* mapping = mmap(nullptr, guard_bytes + bytes, PROT_NONE,
+  void* mapping = mmap(nullptr, guard_bytes + bytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
-  CHECK(mapping != MAP_FAILED);
-  char* bottom = static_cast<char*>(mapping) + guard_bytes;
-  CHECK(mprotect(bottom, bytes, PROT_READ | PROT_WRITE) == 0);
-  madvise(bottom, bytes, MADV_NOHUGEPAGE);  // Or the first touch could take 2 MiB. Only advice.
-  return bottom;
+  CHECK(mapping != MAP_FAILED);  // See most_clients_with_stacks().
+  madvise(mapping, guard_bytes + bytes,
+          MADV_NOHUGEPAGE);  // Or the first touch could take 2 MiB. Only advice.
+  const bool is_guarded = has_guards_within_mappings() && madvise(mapping, guard_bytes, install_guard) == 0;
+  CHECK(is_guarded || mprotect(mapping, guard_bytes, PROT_NONE) == 0);
+  return static_cast<char*>(mapping) + guard_bytes;
 }
 
 }  // namespace
+
+size_t most_clients_with_stacks() {
+  constexpr size_t stacks_of_a_client = 2;
+  // For the heap, threads, libraries and all other tasks.
+  constexpr size_t mappings_for_the_rest = 16'384;
+  size_t mappings = 0;
+  if (!(std::ifstream("/proc/sys/vm/max_map_count") >> mappings)) mappings = 65'530;
+  mappings -= std::min(mappings / 2, mappings_for_the_rest);
+  return mappings / stacks_of_a_client / (has_guards_within_mappings() ? 1 : 2);
+}
 
 Stack::Stack(StackSize size) : size_(size), bottom_(spare_stacks(size).take()) {
   if (bottom_ == nullptr) bottom_ = map_stack(bytes());

@@ -8,6 +8,10 @@
 
 namespace spillway::io {
 
+// The kernel limits the mappings of a process, and a task cannot do without a stack. So a server takes no more sockets
+// than this. Each has a task, and a second one while its client does not read.
+size_t most_clients_with_stacks();
+
 class Stack {
  public:
   explicit Stack(StackSize size);
