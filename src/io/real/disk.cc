@@ -49,6 +49,17 @@ Status lack_of(std::string_view feature, const std::string& path) {
                feature);
 }
 
+// Larger sectors would not only refuse our writes. A power cut could also tear what lies beside them (A2).
+Status check_sectors_of(int file, const std::string& path) {
+  struct statx facts{};
+  const bool is_known =
+      statx(file, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) == 0 && (facts.stx_mask & STATX_DIOALIGN) != 0;
+  if (!is_known || facts.stx_dio_offset_align <= block_size) return {};
+  return error(Code::io_error,
+               "the file system of {} has sectors of {} bytes; use one with sectors of at most {}", path,
+               facts.stx_dio_offset_align, block_size);
+}
+
 bool is_link_to_neighbour(const fs::directory_entry& entry) {
   std::error_code failure;
   if (!entry.is_symlink(failure) || !entry.exists(failure)) return false;
@@ -280,6 +291,9 @@ class FileSystemDisk final : public Disk {
     const int flags = (options.read_only ? O_RDONLY : O_RDWR) | (options.create ? O_CREAT : 0) |
                       (options.direct ? O_DIRECT : 0);
     ASSIGN_OR_RETURN(Descriptor opened, open_path(path, flags));
+    Status suits;
+    if (options.direct) perform_aside(calls_, [&] { suits = check_sectors_of(opened.number(), path); });
+    RETURN_IF_ERROR(suits);
     auto file = std::make_unique<RealFile>(calls_, mark_, std::move(opened), path);
     if (options.create && (options.direct || options.in_place)) file->turn_off_copy_on_write();
     if (options.direct && !options.read_only) RETURN_IF_ERROR(file->mark_as_written_directly());
@@ -292,6 +306,15 @@ class FileSystemDisk final : public Disk {
 };
 
 }  // namespace
+
+Status check_sectors(const std::string& directory) {
+  std::error_code failure;
+  fs::path existing = fs::absolute(directory, failure);
+  while (existing.has_relative_path() && !fs::exists(existing, failure)) existing = existing.parent_path();
+  // The kernel says it only of a file.
+  const int file = open(existing.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, owner_only);
+  return file < 0 ? Status() : check_sectors_of(Descriptor(file).number(), directory);
+}
 
 std::unique_ptr<Disk> make_file_system_disk(uint64_t random) {
   return std::make_unique<FileSystemDisk>(random);

@@ -1,0 +1,16 @@
+# A storage node stopped with "Invalid argument" on large sectors
+
+## How it showed
+Found by reading, and then shown by an independent test on XFS with sectors of 16 KiB.
+
+## Cause
+Direct I/O is in units of 4 KiB, and nobody asked the file system.
+
+## Fix
+`spillway storage` refuses such a directory as a wrong setting, and opening any direct file there fails with the same words. Buffered writes would work, but a power cut could then tear the synced log beside them.
+
+## Test
+`test/log/test_large_sectors.py`.
+
+## Cost
+One `statx` for each direct file that is opened.
