@@ -131,6 +131,7 @@ WORKLOADS = [
     Workload("amendments", INVOICES, mixed(INVOICES, amend=85, statement=15)),
     Workload("bank-orders", ORDERS, mixed(ORDERS, place_and_settle=80, statement=20)),
     Workload("wages", PAYROLL, mixed(PAYROLL, purchase=89, statement=10, wages=1), clients=lambda usual: min(usual, 64)),
+    Workload("wages-in-a-crowd", PAYROLL, mixed(PAYROLL, purchase=89, statement=10, wages=1), clients=lambda usual: 2 * usual),
 
     *(Workload(name, STOCK, [], flags=(f"--builtin={name}",)) for name in ("tpcb-like", "simple-update", "select-only")),
 ]

@@ -196,7 +196,7 @@ void MemoryAccount::settle() {
   user_->large_bytes_ += large_change;
   user_->small_bytes_ += drawn - before - large_change;
   // Spare blocks take only what clients leave of the budget.
-  trim_spare_blocks(minus(raw(MemoryNeed::spillable), of_process));
+  trim_spare_blocks(minus(raw(MemoryNeed::spillable), of_process + hole_bytes_of_process()));
   settle_watched();
   if (is_open_ || drawn > 0) return;
 

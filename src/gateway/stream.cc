@@ -245,7 +245,10 @@ void Stream::take(const frames::Probe& frame) {
       frames::Silence{place_.stream, static_cast<uint32_t>(length.count()), silence.is_despite_probes});
 }
 
-void Stream::take(const frames::Credit& frame) { request_limit_ = std::max(request_limit_, frame.limit); }
+void Stream::take(const frames::Credit& frame) {
+  if (frame.limit <= std::exchange(request_limit_, frame.limit) && phase_ == Phase::flowing)
+    link_.send(frames::Data{place_.stream, replies_.released(), {}});
+}
 
 void Stream::settle() {
   if (is_draining_) end_between_transactions();

@@ -24,10 +24,6 @@ namespace sqlstate = sql::sqlstate;
 // What the heap does not see of a login: the usual part of its stack.
 constexpr size_t stack_bytes = 16 * KiB;
 
-constexpr size_t pooled_stacks = 1280;
-// A request that finds no stack to borrow gives its own back to the system afterwards, which interrupts every
-// other worker's core. So all that the turnstile lets in must find one.
-constexpr size_t fewest_stacks_of_a_worker = Turnstile::places + Turnstile::places / 4;
 constexpr size_t fewest_places_for_strangers = 32;
 
 MemoryRank rank_of(sql::Access access) {
@@ -96,11 +92,10 @@ Reception::Reception(ServerOptions options, std::optional<io::TlsContext> tls_ac
       authenticator_(options_),
       large_message_budget_(options_.large_message_budget_bytes),
       sessions_(environment, options_.max_connections),
-      turnstiles_(environment.worker_count()),
       acknowledgements_(environment.worker_count()),
       fetches_(environment.worker_count()) {
-  while (stacks_.size() < environment.worker_count())
-    stacks_.emplace_back(std::max(pooled_stacks / environment.worker_count(), fewest_stacks_of_a_worker));
+  while (admissions_.size() < environment.worker_count())
+    admissions_.emplace_back(environment.worker_count());
 }
 
 bool Reception::wait_for_place(absl::FunctionRef<bool()> lacks_sockets) {
@@ -172,7 +167,8 @@ void Reception::resume(std::unique_ptr<trunk::Stream> socket, trunk::ResumeReque
 
 void Reception::let_in(Link& link, sql::Engine& engine, std::optional<Login>& login) {
   authentications_.add();
-  const MemoryAccount::Handle account = MemoryAccount::open(memory_of(login->user));
+  const MemoryAccount::Handle account =
+      MemoryAccount::open(memory_of_users_.of(login->user.name, rank_of(login->user.access)));
   const ChargedTo connection(account.get());
   const std::string name = login->user.name;
   if (const sql::Failure refusal = admit(link, engine, *account, login)) turn_away(link, *refusal, name);
@@ -185,8 +181,8 @@ void Reception::see_off(io::Socket& socket) {
 
 void Reception::fetch_pages(sql::Engine& engine) {
   const size_t worker = io::worker_index();
-  turnstiles_[worker].set_room_in_cache(txn::FetchQueue::room_in_cache_of(engine.database()) /
-                                        fetches_.size());
+  admissions_[worker].turnstile().set_room_in_cache(txn::FetchQueue::room_in_cache_of(engine.database()) /
+                                                    fetches_.size());
   fetches_[worker].run(engine.database());
 }
 
@@ -288,16 +284,6 @@ void Reception::turn_away(Link& link, const sql::SqlError& refusal, const std::s
   link.send_replies().ignore();
 }
 
-// Without a password, every name is the administrator's.
-std::shared_ptr<UserMemory> Reception::memory_of(const sql::User& user) {
-  const ChargedTo nobody(nullptr);
-  const std::scoped_lock lock(users_mutex_);
-  std::shared_ptr<UserMemory>& memory =
-      memory_of_users_[{user.access == sql::Access::administrator ? "" : user.name, user.access}];
-  if (!memory) memory = std::make_shared<UserMemory>(rank_of(user.access));
-  return memory;
-}
-
 std::optional<CancelKey> Reception::enter(const sql::User& user, sql::Engine& engine,
                                           const trunk::Continuation* continuation) {
   if (continuation == nullptr) return sessions_.enter(user);
@@ -336,8 +322,7 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
     continuation.reset();
   }
   if (!refusal)
-    ConnectionLoop(link, turnstiles_[io::worker_index()], connection)
-        .run(stacks_[io::worker_index()], fetches_[io::worker_index()]);
+    ConnectionLoop(link, admissions_[io::worker_index()], connection).run(fetches_[io::worker_index()]);
   sessions_.leave(*key, user);
   return refusal;
 }
@@ -361,13 +346,13 @@ void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusa
 
 uint64_t Reception::refused_transactions() const {
   uint64_t count = 0;
-  for (const Turnstile& turnstile : turnstiles_) count += turnstile.refused.value();
+  for (const Admission& admission : admissions_) count += admission.turnstile().refused.value();
   return count;
 }
 
 uint64_t Reception::abandoned_transactions() const {
   uint64_t count = 0;
-  for (const Turnstile& turnstile : turnstiles_) count += turnstile.abandoned.value();
+  for (const Admission& admission : admissions_) count += admission.turnstile().abandoned.value();
   return count;
 }
 
@@ -389,7 +374,12 @@ void Reception::report(MetricsVisitor& visitor) const {
   visitor.counter("queue_hangups_total", "Transactions whose clients hung up while they waited for a turn.",
                   abandoned_transactions());
   uint64_t shortages = 0;
-  for (const io::StackPool& pool : stacks_) shortages += pool.shortages();
+  uint64_t waits = 0;
+  for (const Admission& admission : admissions_) {
+    shortages += admission.stack_shortages.value();
+    waits += admission.waits_for_memory.value();
+  }
+  visitor.counter("memory_waits_total", "Requests that waited for memory before they ran.", waits);
   visitor.counter("stack_pool_shortages_total",
                   "Requests that found no stack to borrow, which slows every worker.", shortages);
 }

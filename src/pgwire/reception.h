@@ -6,9 +6,7 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -16,12 +14,12 @@
 #include "base/metrics.h"
 #include "io/lobby.h"
 #include "io/log_throttle.h"
-#include "io/tasks/stack_pool.h"
 #include "pgwire/login/authenticator.h"
 #include "pgwire/login/login_pacer.h"
 #include "pgwire/login/startup.h"
+#include "pgwire/login/user_memories.h"
 #include "pgwire/queries/acknowledgement_queue.h"
-#include "pgwire/queries/turnstile.h"
+#include "pgwire/queries/admission.h"
 #include "pgwire/sessions.h"
 #include "pgwire/trunk/continuation.h"
 #include "pgwire/wire/link.h"
@@ -47,9 +45,10 @@ class Reception {
   // A task of each worker runs each of these for as long as that engine has clients, and is cancelled with them.
   void acknowledge_commits(sql::Engine& engine);
   void fetch_pages(sql::Engine& engine);
+  void give_back_spare_memory() { admissions_[io::worker_index()].give_back_spare_memory(); }
 
   // Whether transactions queue for the worker of the task that asks.
-  bool is_worker_overloaded() const { return turnstiles_[io::worker_index()].is_overloaded(); }
+  bool is_worker_overloaded() const { return admissions_[io::worker_index()].turnstile().is_overloaded(); }
   uint64_t refused_transactions() const;
   uint64_t abandoned_transactions() const;
   void report(MetricsVisitor& visitor) const;
@@ -64,7 +63,6 @@ class Reception {
   sql::Failure admit(Link& link, sql::Engine& engine, const MemoryAccount& account,
                      std::optional<Login>& login);
   void turn_away(Link& link, const sql::SqlError& refusal, const std::string& user);
-  std::shared_ptr<UserMemory> memory_of(const sql::User& user);
   sql::Failure serve(Link& link, sql::Engine& engine, sql::Settings settings,
                      std::unique_ptr<trunk::Continuation> continuation);
   std::optional<CancelKey> enter(const sql::User& user, sql::Engine& engine,
@@ -78,17 +76,15 @@ class Reception {
   Authenticator authenticator_;
   MemoryBudget large_message_budget_;
   const std::shared_ptr<UserMemory> memory_of_strangers_ = std::make_shared<UserMemory>(MemoryRank::stranger);
-  std::mutex users_mutex_;
-  std::map<std::pair<std::string, sql::Access>, std::shared_ptr<UserMemory>> memory_of_users_;
+  UserMemories memory_of_users_;
   io::Lobby lobby_;
   LoginPacer pacer_{lobby_};
   const MemoryAccount::Handle account_of_newcomer_ = MemoryAccount::open(memory_of_strangers_);
   Sessions sessions_;
   // Each worker has one of each.
-  std::vector<Turnstile> turnstiles_;
+  std::deque<Admission> admissions_;
   std::vector<AcknowledgementQueue> acknowledgements_;
   std::vector<txn::FetchQueue> fetches_;
-  std::deque<io::StackPool> stacks_;
 
   Counter authentications_;
   Counter logins_;

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "io/tasks/long_work_count.h"
+#include "io/tasks/stack.h"
 #include "pgwire/login/login_queue.h"
 #include "pgwire/reception.h"
 #include "pgwire/trunk/trunks.h"
@@ -23,7 +24,7 @@ constexpr auto accept_retry_delay = std::chrono::milliseconds(100);
 // rest is for those, for its other ports and for temporary files.
 size_t most_sockets(const io::Environment& environment) {
   const uint64_t limit = environment.process().descriptor_limit;
-  return limit - std::min(limit / 2, limit / 4 + 256);
+  return std::min<uint64_t>(limit - std::min(limit / 2, limit / 4 + 256), io::most_clients_with_stacks());
 }
 
 size_t most_clients(const io::Environment& environment) {
@@ -228,8 +229,10 @@ Result<std::unique_ptr<Server>> Server::start(io::Environment& environment, Serv
     return error(Code::invalid_argument, "TLS needs both a certificate and a key");
   }
   if (const size_t most = most_clients(environment); options.max_connections > most) {
-    spdlog::warn("taking only {} clients, not {}: raise the limit on descriptors (ulimit -n)", most,
-                 options.max_connections);
+    spdlog::warn(
+        "taking only {} clients, not {}: raise the limit on descriptors (ulimit -n) or on mappings "
+        "(vm.max_map_count)",
+        most, options.max_connections);
     options.max_connections = most;
   }
   std::optional<io::TlsContext> tls;
@@ -263,6 +266,7 @@ void Server::lead(sql::Engine& engine) {
   for (size_t worker = 0; worker < parts_->environment.worker_count(); ++worker) {
     term->clients.spawn_on(worker, [this, &engine] { parts_->reception.acknowledge_commits(engine); });
     term->clients.spawn_on(worker, [this, &engine] { parts_->reception.fetch_pages(engine); });
+    term->clients.spawn_on(worker, [this] { parts_->reception.give_back_spare_memory(); });
   }
   CHECK(parts_->replace_term(std::move(term)) == nullptr);
   if (begun.of_gateways) parts_->trunks.open(*begun.of_gateways, begun.clients);

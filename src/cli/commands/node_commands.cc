@@ -12,6 +12,7 @@
 #include "cluster/node/database_role.h"
 #include "cluster/node/gateway_role.h"
 #include "cluster/node/simple_roles.h"
+#include "io/real/disk.h"
 #include "io/real/environment.h"
 #include "io/real/machine_limits.h"
 
@@ -114,6 +115,7 @@ struct StorageFlags {
 };
 
 Status run_storage(const StorageFlags& flags) {
+  or_wrong_setting(io::check_sectors(flags.process.directory));
   storage::NodeOptions options = flags.options;
   options.cluster = flags.process.access.cluster;
   options.listen = flags.process.self.address;
@@ -216,6 +218,17 @@ void give_the_tail_its_share(cluster::DatabaseSettings& settings) {
   settings.local_cache_bytes -= bytes - std::exchange(settings.log_tail_bytes, bytes);
 }
 
+// The program's part of the bound on memory does for 16 workers. Further ones take theirs from the cache, or from the
+// tail if the cache is too small to spare it.
+void give_the_workers_their_share(cluster::DatabaseSettings& settings, size_t workers) {
+  const uint64_t bytes = (workers - std::min<size_t>(workers, 16)) * 2 * MiB;
+  if (bytes <= settings.local_cache_bytes / 8) {
+    settings.local_cache_bytes -= bytes;
+  } else {
+    settings.log_tail_bytes /= 2;
+  }
+}
+
 Status run_database(DatabaseFlags& flags, StartDatabase start_database) {
   flags.settings.directory = flags.process.directory;
   flags.settings.clients.listen = flags.process.self.clients;
@@ -231,6 +244,7 @@ Status run_database(DatabaseFlags& flags, StartDatabase start_database) {
   or_wrong_setting(find_time_zones());
   or_wrong_setting(check_fits_in_memory("--local-cache", flags.settings.local_cache_bytes));
   give_the_tail_its_share(flags.settings);
+  give_the_workers_their_share(flags.settings, flags.process.workers);
   return_freed_memory_promptly();
   reuse_buffers_of_database();
   return run_node(flags.process, [&](io::Environment& environment, const NodeSettings& node) {

@@ -40,8 +40,10 @@ constexpr int least_resend_time_option = 45;
 
 Status socket_error(int code, std::string_view action, const Address& address) {
   if (code == ECANCELED) {
-    return is_cancelled() ? Status(Code::cancelled, "cancelled")
-                          : error(Code::timed_out, "{} {} timed out", action, address);
+    // Formatting would take 3 KiB of stack, and so a further page of each idle connection's (io/tasks/stack_pool.h).
+    return is_cancelled()
+               ? Status(Code::cancelled, "cancelled")
+               : Status(Code::timed_out, std::string(action) + " " + address.to_string() + " timed out");
   }
   return error(Code::unavailable, "{} {}: {}", action, address, std::strerror(code));
 }

@@ -1,5 +1,8 @@
 #include "io/tasks/stack_pool.h"
 
+#include <algorithm>
+
+#include "base/check.h"
 #include "io/tasks/worker.h"
 
 namespace spillway::io {
@@ -15,26 +18,32 @@ struct StackPool::Entry {
   MemoryReservation memory;
 };
 
-StackPool::StackPool(size_t own_stacks) : unmade_(own_stacks) { spare_.reserve(own_stacks); }
+StackPool::StackPool(size_t most_stacks) : most_stacks_(most_stacks) { spare_.reserve(most_stacks); }
 
 StackPool::~StackPool() = default;
 
-bool StackPool::try_run(absl::FunctionRef<void()> function) {
-  Fiber& fiber = Worker::running_task()->fiber;
-  if (spare_.empty()) [[unlikely]] {
-    if (unmade_ == 0) {
-      ++shortages_;
-      return false;
-    }
-    const ChargedTo nobody(nullptr);
-    spare_.push_back(std::make_unique<Entry>());
-    --unmade_;
-  }
+bool StackPool::try_to_grow() {
+  if (size_ == most_stacks_) return false;
+  const ChargedTo nobody(nullptr);
+  spare_.push_back(std::make_unique<Entry>());
+  ++size_;
+  return true;
+}
+
+void StackPool::run(absl::FunctionRef<void()> function) {
+  CHECK(has_spare());
   std::unique_ptr<Entry> entry = std::move(spare_.back());
   spare_.pop_back();
-  fiber.call_on(entry->stack, function);
+  fewest_spare_ = std::min(fewest_spare_, spare_.size());
+  Worker::running_task()->fiber.call_on(entry->stack, function);
   spare_.push_back(std::move(entry));
-  return true;
+}
+
+void StackPool::free_unused(size_t kept_stacks) {
+  const size_t count = std::min(fewest_spare_, size_ - std::min(size_, kept_stacks));
+  spare_.erase(spare_.begin(), spare_.begin() + count);
+  size_ -= count;
+  fewest_spare_ = spare_.size();
 }
 
 size_t shrink_own_stack() { return Worker::running_task()->fiber.shrink_stack(); }

@@ -9,7 +9,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -19,20 +18,25 @@ namespace spillway::io {
 
 class alignas(cache_line_bytes) StackPool {
  public:
-  explicit StackPool(size_t own_stacks);
+  explicit StackPool(size_t most_stacks);
   ~StackPool();
 
-  // The function may wait, but neither throw nor borrow again. False if no stack is free.
-  [[nodiscard]] bool try_run(absl::FunctionRef<void()> function);
-  // How often none was. Any thread may ask.
-  uint64_t shortages() const { return shortages_.load(std::memory_order_relaxed); }
+  size_t size() const { return size_; }
+  bool has_spare() const { return !spare_.empty(); }
+  // Adds a spare one.
+  [[nodiscard]] bool try_to_grow();
+  // On a spare one. The function may wait, but neither throw nor borrow again.
+  void run(absl::FunctionRef<void()> function);
+  // Frees as many as have been spare all the time since the last call, as long as so many remain.
+  void free_unused(size_t kept_stacks);
 
  private:
   struct Entry;
 
   std::vector<std::unique_ptr<Entry>> spare_;  // The warmest last.
-  size_t unmade_;
-  std::atomic<uint64_t> shortages_ = 0;
+  const size_t most_stacks_;
+  size_t size_ = 0;
+  size_t fewest_spare_ = 0;
 };
 
 // For a task that will go no deeper than a wait takes, unless it borrows. It gives the rest of its stack back

@@ -50,6 +50,12 @@ class Connection {
   // which needs little stack, before it serves the request.
   [[nodiscard]] bool try_to_queue_record(txn::FetchQueue& queue);
   void await_pages();
+  // These two are for a record whose pages have come. One that is dropped is decoded and fetched anew.
+  bool wants_contended_row() const { return record_->request.has_contended_row(); }
+  void drop_record() {
+    record_.reset();
+    prefetcher_.note_arrival();
+  }
   // Serves at least the next request, as far as it has arrived. False once there is nothing more to do for now.
   bool serve_request();
 

@@ -84,6 +84,23 @@ TEST(QueueTimeout, TheShorterOfTheTwoTimeoutsDecidesAndZeroIsNone) {
   });
 }
 
+TEST(QueueTimeout, ATransactionThatIsOpenWithoutBeginDoesNotQueueAgain) {
+  const auto story = [](TestServer& server) {
+    TestClient holder = server.log_in();
+    TestClient open = server.log_in("-c queue_timeout=10");
+    holder.query("CREATE TABLE t (id int PRIMARY KEY); SELECT pg_advisory_lock(1)");
+    open.send(run_message(insert) + frame('H'));
+    ASSERT_THAT(open.replies(2 * Turnstile::patience), HasSubstr("C(INSERT 0 1)"));
+    std::vector<TestClient> crowd;
+    while (crowd.size() < 2 * Turnstile::places) crowd.push_back(server.log_in());
+    for (TestClient& each : crowd) each.send(query_message("SELECT pg_advisory_xact_lock(1)"));
+    ASSERT_OK(io::sleep_for(5ms));
+    open.send(run_message("INSERT INTO t VALUES (2)") + frame('S'));
+    EXPECT_THAT(open.replies(), testing::EndsWith("C(INSERT 0 1) Z(I)"));
+  };
+  with_server({}, story, /*workers=*/1);
+}
+
 TEST(QueueTimeout, ItIsFiveSecondsUnlessItIsSet) {
   with_server({}, [](TestServer& server) {
     EXPECT_EQ(server.log_in().query("SHOW queue_timeout"), "T D(5s) C(SHOW) Z(I)");

@@ -52,7 +52,7 @@ void Turnstile::Pass::wait_in_line(io::Deadline deadline, io::Deadline refusal,
     const io::Instant now = io::now();
     if (now >= deadline || (is_cancelled && is_cancelled())) break;  // G5.
     if (now < refusal) continue;
-    is_refused_ = turnstile.may_refuse(*this, now);
+    is_refused_ = turnstile.may_refuse(since_, now);
     if (is_refused_) break;
     refusal = std::min(now + time_between_tries_to_refuse, since_ + latest_refusal);
   }
@@ -106,8 +106,8 @@ void Turnstile::let_in() {
   if (!line_.empty()) preload_object(*line_.first());
 }
 
-bool Turnstile::may_refuse(const Pass& pass, io::Instant now) {
-  if (now < pass.since_ + latest_refusal) {  // G6.
+bool Turnstile::may_refuse(io::Instant waits_since, io::Instant now) {
+  if (now < waits_since + latest_refusal) {  // G6.
     if (refusals_paid_until_ >= now + refusals_at_once * time_between_refusals) return false;
     refusals_paid_until_ = std::max(refusals_paid_until_, now) + time_between_refusals;
   }

@@ -78,13 +78,15 @@ class alignas(cache_line_bytes) Turnstile {
     return !line_.empty() && line_.first()->since_ + wait_under_overload <= io::now();
   }
 
+  // G6, for one whose queue timeout has run out. It counts the refusal.
+  bool may_refuse(io::Instant waits_since, io::Instant now);
+
   Counter refused;    // Transactions that waited for all of their queue_timeout.
   Counter abandoned;  // Those whose clients hung up in the line.
 
  private:
   bool has_free_place() const { return taken_ < places + added_places_ + places_for_misses_; }
   void let_in();
-  bool may_refuse(const Pass& pass, io::Instant now);
   void review_places();
   void review_places_for_misses(bool is_idle);
 

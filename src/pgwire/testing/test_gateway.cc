@@ -177,7 +177,8 @@ void TestGateway::take(const trunk::PrimaryFrame& frame) {
         send(trunk::Silence{stream.id, stream.silence.length_ms, stream.silence.is_despite_probes});
     } else {
       if constexpr (std::is_same_v<Frame, trunk::Resumed>) stream.sent = content.from;
-      stream.request_limit = content.limit;
+      if (content.limit <= std::exchange(stream.request_limit, content.limit))
+        send(trunk::Data{stream.id, stream.replies.size(), {}});
       send_requests(stream);
     }
   };

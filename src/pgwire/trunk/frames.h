@@ -133,7 +133,8 @@ struct Silence {
 
 // ---- From either end
 
-// The other end may send the stream's bytes up to this offset. It never falls.
+// The other end may send the stream's bytes up to this offset. A gateway's never falls. A primary's that does not
+// rise takes unused credit back, and the gateway answers it with a Data without bytes.
 struct Credit {
   StreamId stream{};
   uint64_t limit = 0;

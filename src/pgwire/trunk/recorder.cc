@@ -146,6 +146,13 @@ void Recorder::note_failure(const sql::SqlError& failure) {
     stream_.detach();  // RC3.
 }
 
+void Recorder::release_buffers() {
+  constexpr size_t negligible_bytes = 256;
+  if (row_.capacity() > negligible_bytes) std::string().swap(row_);
+  if (summary_.capacity() > 2 * summary_.size() + negligible_bytes) summary_.shrink_to_fit();
+  stream_.give_back_memory();
+}
+
 std::string Recorder::note_for(uint8_t standing) const {
   return encode_fields(Note{standing, term_.durable_end()});
 }

@@ -40,6 +40,7 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
 
   void note_progress() override;
   void note_failure(const sql::SqlError& failure) override;
+  void release_buffers() override;
 
   void on_detached() override { connection_.session().terminate(); }
   std::string note_for(uint8_t standing) const override;

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t idle_buffer_bytes = 2 * KiB;
 // So that a session which sends much cannot hold up the short answers of others.
 constexpr size_t bytes_that_need_no_room = 1 * KiB;
+constexpr size_t negligible_bytes = 512;
 constexpr io::Duration usual_time_of_a_login = std::chrono::milliseconds(200);
 constexpr io::Duration life_of_a_report = std::chrono::milliseconds(500);
 
@@ -65,31 +66,61 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
   return closed_connection();
 }
 
-// The window grows for a client that fills it, as with COPY, and goes back once it no longer does.
+// The window grows for a client that fills it, as with a pipeline or COPY, and goes back once it no longer does.
 void Stream::give_credit() {
-  if (request_limit_ - read_ > window_bytes_ / 2) return;
-  const bool is_filled = request_limit_ - read_ == input_.size() - input_taken_;
-  const size_t wider = std::min(2 * window_bytes_, widest_window_bytes);
-  if (is_filled && owner_ != nullptr &&
-      wider_window_.try_resize(wider - first_request_limit, MemoryNeed::spillable)) {
-    window_bytes_ = wider;
-  } else {
-    window_bytes_ = std::max<size_t>(window_bytes_ / 4 * 3, first_request_limit);
-    wider_window_.resize(window_bytes_ - first_request_limit);
+  if (request_limit_ <= read_ + window_bytes_ / 2) {
+    const bool is_filled = request_limit_ <= read_ + (input_.size() - input_taken_);
+    const size_t wider = std::clamp(2 * window_bytes_, usual_window_bytes, widest_window_bytes);
+    if (owner_ != nullptr && !has_memory_for(wider - window_bytes_, MemoryNeed::spillable)) {
+      window_bytes_ = std::max(window_bytes_ / 2, least_window_bytes);
+    } else if (owner_ != nullptr && is_filled) {
+      window_bytes_ = wider;
+    } else if (window_bytes_ > usual_window_bytes) {
+      window_bytes_ = std::max(window_bytes_ / 4 * 3, usual_window_bytes);
+    }
+    request_limit_ = read_ + window_bytes_;
+    highest_request_limit_ = std::max(highest_request_limit_, request_limit_);
+    outbox_.put(Credit{.stream = id_, .limit = request_limit_});
   }
-  request_limit_ = read_ + window_bytes_;
+  reserve_for_window();
+}
+
+void Stream::take_credit_back() {
+  window_bytes_ = least_window_bytes;
+  request_limit_ = std::min(request_limit_, read_ + window_bytes_);
+  reserve_for_window();
   outbox_.put(Credit{.stream = id_, .limit = request_limit_});
+}
+
+// What has come is counted by the heap.
+void Stream::reserve_for_window() {
+  const size_t counted_bytes = owner_ == nullptr ? window_bytes_ : least_window_bytes + input_.size();
+  wider_window_.resize(window_bytes_ - std::min(window_bytes_, counted_bytes));
+}
+
+void Stream::give_back_memory() {
+  if (input_.capacity() > negligible_bytes && input_.empty()) input_.shrink_to_fit();
+  if (checkpoints_.capacity() > 2 && checkpoints_.empty()) checkpoints_.shrink_to_fit();
+  const bool keeps_many_replies = recent_.capacity() > negligible_bytes && asked_about_ < replied_;
+  if (window_bytes_ == least_window_bytes && !keeps_many_replies) return;
+  asked_about_ = replied_;
+  take_credit_back();
 }
 
 bool Stream::take(const Data& data) {
   const size_t unread = input_.size() - input_taken_;
-  if (data.bytes.size() > request_limit_ - read_ - unread || data.received > replied_) return false;
+  if (data.bytes.size() > highest_request_limit_ - read_ - unread || data.received > replied_) return false;
   acknowledged_ = std::max(acknowledged_, data.received);
   if (const uint64_t kept = replied_ - acknowledged_; kept < recent_.size())
     kept == 0 ? empty_out(recent_) : void(recent_.erase(0, recent_.size() - kept));
   if (input_taken_ > unread) input_.erase(0, std::exchange(input_taken_, 0));
   const ChargedTo owner(account_);
+  if (data.bytes.empty()) {
+    recent_.shrink_to_fit();
+    return true;
+  }
   input_ += data.bytes;
+  reserve_for_window();
   readable_.wake();
   return true;
 }
@@ -197,7 +228,8 @@ void Stream::set_owner(Owner* owner) {
   CHECK((owner == nullptr) != (owner_ == nullptr));
   owner_ = owner;
   account_ = owner == nullptr ? nullptr : MemoryContext::current().account;
-  wider_window_.resize(0);
+  // So far the credit has had to hold a startup packet.
+  owner != nullptr&& window_bytes_ > least_window_bytes ? take_credit_back() : reserve_for_window();
   checkpoints_.clear();
   trunk_->count_session(owner != nullptr);
 }
@@ -208,7 +240,8 @@ void Stream::note_login(uint32_t backend_id, uint32_t secret) {
 
 void Stream::resume_from(uint64_t offset) {
   read_ = offset;
-  request_limit_ = offset + window_bytes_;
+  window_bytes_ = least_window_bytes;
+  highest_request_limit_ = request_limit_ = offset + window_bytes_;
   input_.clear();
   outbox_.put(Resumed{.stream = id_, .from = offset, .limit = request_limit_});
 }

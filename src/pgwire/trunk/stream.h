@@ -1,6 +1,7 @@
 // Stream is the socket of one client that comes through a gateway. Unlike other sockets it belongs to its trunk's
 // worker, but for the methods that any thread may call on every socket.
 //   ST1. It holds no more of the client's bytes than it has given credit for, and sends no more than it has got.
+//        A session has more than a kilobyte of credit only for memory that it has reserved.
 //   ST2. A checkpoint leaves as a Mark directly behind the reply that ends at its offset, or not at all.
 //   ST3. Once it is detached, nothing more reaches the client and no more is read, so that whoever resumes the
 //        session finds it as the last Mark and the outcome of its last commit say.
@@ -86,6 +87,9 @@ class Stream final : public io::Socket {
   // The replies that they wait for will not be sent. It gives their changes back.
   std::string drop_checkpoints();
 
+  // Takes back all credit beyond the least, and asks the gateway which replies it has, so that those can go too.
+  void give_back_memory();
+
   void detach();
   bool is_detached() const { return is_detached_; }
 
@@ -102,6 +106,8 @@ class Stream final : public io::Socket {
   Origin origin;  // It is set before the stream is shown to any other thread.
 
  private:
+  static constexpr size_t least_window_bytes = 1 * KiB;
+  static constexpr size_t usual_window_bytes = first_request_limit;
   static constexpr size_t widest_window_bytes = 256 * KiB;
   static constexpr size_t most_recent_bytes = 8 * KiB;
 
@@ -109,6 +115,8 @@ class Stream final : public io::Socket {
   void send(Bytes bytes);
   void send_due_checkpoints();
   void give_credit();
+  void take_credit_back();
+  void reserve_for_window();
 
   const std::shared_ptr<Trunk> trunk_;
   Outbox& outbox_;
@@ -122,6 +130,8 @@ class Stream final : public io::Socket {
   size_t input_taken_ = 0;
   uint64_t read_ = 0;
   uint64_t request_limit_ = first_request_limit;
+  uint64_t highest_request_limit_ =
+      first_request_limit;  // Bytes may be on their way while credit is taken back.
   size_t window_bytes_ = first_request_limit;
   MemoryReservation wider_window_;
   bool is_reading_ = false;
@@ -130,6 +140,7 @@ class Stream final : public io::Socket {
   uint64_t replied_;
   uint64_t reply_limit_;
   uint64_t acknowledged_;
+  uint64_t asked_about_ = 0;  // The end of the replies when give_back_memory() last asked the gateway.
   uint64_t batch_of_last_reply_ = UINT64_MAX;
   std::string recent_;
   std::vector<Checkpoint> checkpoints_;

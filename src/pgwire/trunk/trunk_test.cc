@@ -37,7 +37,10 @@ TEST(Trunk, ASessionThatIsBusyGivesNoCreditAndALargeRequestGetsIt) {
     client.send(query_message("SELECT pg_sleep(1)") + frame('d', std::string(1 * MiB, 'x')) +
                 query_message("SELECT 1"));
     ASSERT_OK(io::sleep_for(500ms));
-    EXPECT_EQ(gateway.stream().sent, trunk::first_request_limit);
+    const uint64_t sent = gateway.stream().sent;
+    EXPECT_LE(sent, trunk::first_request_limit + 2 * KiB);  // It has read a kilobyte, and its login.
+    ASSERT_OK(io::sleep_for(400ms));
+    EXPECT_EQ(gateway.stream().sent, sent);
     client.replies();
     EXPECT_EQ(client.replies(), one);
   });

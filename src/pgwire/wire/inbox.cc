@@ -100,6 +100,10 @@ void Inbox::shrink(bool has_many_in_flight) {
   if (capacity_ > kept && unread().empty()) move_to_buffer_of(kept);
 }
 
+void Inbox::release_buffer() {
+  if (capacity_ > initial_capacity && unread().size() < initial_capacity) move_to_buffer_of(initial_capacity);
+}
+
 void Inbox::move_to_buffer_of(size_t capacity) {
   memory_.resize(capacity);
   auto buffer = std::make_unique_for_overwrite<char[]>(capacity);

@@ -1,5 +1,5 @@
 // Inbox cuts what a client sends into messages. One task uses it.
-//   I1. A message's bytes stay in place until the next call of receive(), shrink() or renew().
+//   I1. A message's bytes stay in place until the next call of receive(), shrink(), release_buffer() or renew().
 //   I2. Memory follows the bytes that have arrived, never the length that a client announces.
 //   I3. A large message draws on a budget that all connections share, and must arrive in time.
 #pragma once
@@ -42,6 +42,8 @@ class Inbox {
   bool awaits_more() const { return awaits_more_; }
   // For a client that may now be idle for long. One that keeps many requests in flight is left room for them.
   void shrink(bool has_many_in_flight = false);
+  // Goes back to the size with which it began, if what is unread fits.
+  void release_buffer();
   // Moves to a new buffer.
   void renew() { move_to_buffer_of(capacity_); }
 

@@ -23,6 +23,8 @@ class Transport : public sql::Peer {
     virtual void note_progress() = 0;
     // Replies that have not left are about to be dropped for this failure, or it is the farewell.
     virtual void note_failure(const sql::SqlError& failure) = 0;
+    // The client may now be idle for long, or memory is short.
+    virtual void release_buffers() = 0;
 
    protected:
     ~Observer() = default;
@@ -39,6 +41,12 @@ class Transport : public sql::Peer {
   }
   void note_failure(const sql::SqlError& failure) {
     if (observer_ != nullptr) observer_->note_failure(failure);
+  }
+
+  void release_buffers() {
+    inbox_.release_buffer();
+    if (replies_.bytes().empty()) Replies().swap(replies_);
+    if (observer_ != nullptr) observer_->release_buffers();
   }
 
   // Waits until the inbox has a message. Only after timed_out may it be called again.

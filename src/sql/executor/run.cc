@@ -9,6 +9,7 @@
 #include "sql/executor/query.h"
 #include "sql/executor/session_state.h"
 #include "sql/executor/tuple_store.h"
+#include "txn/api/housekeeping.h"
 
 namespace spillway::sql {
 namespace {
@@ -102,6 +103,8 @@ Completion Run::run_fetched(const Plan& plan, std::span<const Value> parameters,
 void Run::run_to_end(const Plan& plan, RowSink& sink) {
   const std::optional<Completion> listed =
       plan.operations ? plan.operations->run(execution_, sink) : std::nullopt;
+  if (!listed && !plan.writes_as.empty())
+    txn::Housekeeping::begin_writing_statement(execution_.transaction(), raw(plan.fingerprint.id));
   completion_ = listed ? *listed : plan.command->run(execution_, sink);
   execution_.session().block.finish_statement(execution_);
 }

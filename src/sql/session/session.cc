@@ -16,6 +16,7 @@
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
 #include "txn/api/fetch_queue.h"
+#include "txn/api/housekeeping.h"
 #include "txn/api/receipts.h"
 
 namespace spillway::sql {
@@ -528,6 +529,8 @@ void Session::show_idle() {
 void Session::release_buffers() { state_->transaction.release_buffers(); }
 
 Activity& Session::activity() { return state_->activity; }
+
+bool Session::is_waited_for() { return txn::Housekeeping::is_waited_for(state_->transaction); }
 
 bool Session::is_in_transaction() const { return state_->block.is_open(); }
 

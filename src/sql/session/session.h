@@ -194,6 +194,8 @@ class Session {
   void show_idle();
   // Frees the buffers that would make its next transaction cheaper.
   void release_buffers();
+  // Whether another session waits for one of its locks.
+  bool is_waited_for();
   Activity& activity();
   // Also true outside BEGIN, between a statement and its sync().
   bool is_in_transaction() const;

@@ -1,6 +1,8 @@
 // Replaces operator new in every program that runs SQL, so that each block is charged to a MemoryAccount
 // (base/memory_account.h). A header before the block remembers to which. Over-aligned blocks are left
 // to the allocator; nothing that a client can multiply is one.
+#include "sql/types/counted_heap.h"
+
 #include <mimalloc.h>
 
 #include <cstdlib>
@@ -14,6 +16,8 @@
 // PinnedPages describes only this allocator. Unit tests and sanitizers have others.
 #pragma weak mi_heap_new
 #pragma weak mi_heap_malloc
+#pragma weak mi_heap_collect
+#pragma weak mi_collect
 
 namespace {
 
@@ -28,10 +32,11 @@ struct alignas(__STDCPP_DEFAULT_NEW_ALIGNMENT__) BlockHeader {
 
 // Clients' blocks have pages to themselves. Otherwise a client could lay its blocks around those that nobody
 // pays for, such as the statistics of its statements, and leave each of those alone in a page.
+constinit thread_local mi_heap_t* heap_of_clients = nullptr;  // The allocator deletes it with the thread.
+
 void* allocate_among_clients(size_t bytes) {
-  static constinit thread_local mi_heap_t* heap = nullptr;  // The allocator deletes it with the thread.
-  if (heap == nullptr) heap = mi_heap_new();
-  return heap != nullptr ? mi_heap_malloc(heap, bytes) : nullptr;
+  if (heap_of_clients == nullptr) heap_of_clients = mi_heap_new();
+  return heap_of_clients != nullptr ? mi_heap_malloc(heap_of_clients, bytes) : nullptr;
 }
 
 constinit thread_local spillway::RecentBlocks recent_client_blocks;
@@ -80,6 +85,12 @@ void free_counted(void* block) noexcept {
 }
 
 }  // namespace
+
+void spillway::sql::trim_heaps_of_this_thread() {
+  if (heap_of_clients == nullptr) return;
+  mi_heap_collect(heap_of_clients, /*force=*/false);
+  mi_collect(/*force=*/false);
+}
 
 // Never inlined, or the compiler would see a read before the start of whatever its caller deletes.
 // clang-format off

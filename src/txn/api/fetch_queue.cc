@@ -36,6 +36,12 @@ void FetchRequest::wait() {
   withdraw();
 }
 
+bool FetchRequest::has_contended_row() const {
+  if (queue_.transaction_ == nullptr) return false;
+  LockManager& locks = Housekeeping::session_of(*queue_.transaction_).context().locks();
+  return std::ranges::any_of(rows_, [&](const Row& row) { return locks.is_contended(row.name); });
+}
+
 void FetchRequest::withdraw() {
   if (!std::exchange(is_queued_, false)) return;
   queue_.requests_.erase(*this);

@@ -34,6 +34,8 @@ class FetchRequest : public io::ListLinks<FetchRequest> {
   bool is_submitted() const { return !rows_.empty(); }
   // Until the pages have come or are late.
   void wait();
+  // After the wait: whether many are queued for the lock on one of its rows.
+  bool has_contended_row() const;
   // Tells the transaction where its rows are. If the way to one was not in the cache, it fetches that first.
   void pass_on_to(Transaction& transaction);
 

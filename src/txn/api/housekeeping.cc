@@ -17,6 +17,15 @@ std::vector<TransactionTag> Housekeeping::blockers_of(const Transaction& transac
   return context.locks().blockers_of(context.locker());
 }
 
+bool Housekeeping::is_waited_for(Transaction& transaction) {
+  return session_of(transaction).context().is_waited_for();
+}
+
+void Housekeeping::begin_writing_statement(Transaction& transaction, uint64_t statement) {
+  const auto refusal = MemoryRefusal::forbidden();
+  if (transaction.is_open()) session_of(transaction).reader().begin_writing_statement(statement);
+}
+
 void Housekeeping::never_observe(Transaction& transaction) {
   transaction.session_->context().gate().never_observe();
 }

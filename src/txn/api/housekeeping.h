@@ -14,6 +14,12 @@ struct Housekeeping {
   static LockReport locks_of(const Transaction& transaction);
   static std::vector<TransactionTag> blockers_of(const Transaction& transaction);
 
+  // Whether somebody waits for one of its locks, those of its session among them.
+  static bool is_waited_for(Transaction& transaction);
+  // Before a statement that may lock many rows. It may wait for memory, until an interrupt at most. `statement` is a
+  // hash that leaves out its constants.
+  static void begin_writing_statement(Transaction& transaction, uint64_t statement);
+
   // For an object that only writes, and concludes nothing from its locks.
   static void never_observe(Transaction& transaction);
 

@@ -34,6 +34,9 @@ class Context {
   Interrupt& interrupt() { return interrupt_; }
   io::Deadline deadline() const { return interrupt_.deadline(); }
   Locker& locker() { return *locker_; }
+  bool is_waited_for() {
+    return locker_->is_in_demand.load(std::memory_order_relaxed) || locks().is_waited_for(*locker_);
+  }
   RowLocker& row_locker() { return row_locker_; }
   WriteSet& writes() { return writes_; }
   ReadSet& reads() { return reads_; }

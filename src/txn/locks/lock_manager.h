@@ -57,6 +57,7 @@ class LockManager {
   bool mark_row(Locker& locker, RowName name) { return rows_.mark(locker, name); }
   bool is_marked(RowName name) { return rows_.is_marked(name); }
   const Locker* holder_of(RowName name) { return rows_.holder_of(name); }
+  bool is_contended(RowName name) { return rows_.is_contended(name); }
   bool take_demand_for_rows() { return rows_.take_demand(); }
   LockToken new_token(Locker& locker);
 

@@ -107,6 +107,14 @@ RowName RowLocks::name_of(TreeId tree, Bytes key) const {
   return RowName{XXH3_64bits_withSeed(key.data(), key.size(), seed_) + raw(tree) * 0x9e3779b97f4a7c15};
 }
 
+bool RowLocks::is_contended(RowName name) {
+  constexpr uint32_t many_sleepers = 16;
+  Bucket& bucket = bucket_of(name);
+  const std::lock_guard guard(bucket.latch);
+  const Sleeper* const first = bucket.first_sleeper(name);
+  return first != nullptr && bucket.sleepers.last()->ticket - first->ticket >= many_sleepers;
+}
+
 Status RowLocks::acquire(Locker& locker, RowName name, LockWait wait, const Interrupt& interrupt,
                          GetReady get_ready) {
   Bucket& bucket = bucket_of(name);

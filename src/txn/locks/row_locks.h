@@ -63,6 +63,8 @@ class RowLocks {
   bool mark(Locker& locker, RowName name);
   bool is_marked(RowName name);
   const Locker* holder_of(RowName name);
+  // Whether many sleep for it. Only a hint.
+  bool is_contended(RowName name);
 
   // For a hold that is none of its owner's `rows`.
   bool try_acquire(RowHold& hold) { return try_acquire(bucket_of(hold.name), hold) == nullptr; }

@@ -415,6 +415,11 @@ bool Reader::await_leaves(std::span<btree::KeyFetch> keys, Arrival arrival) {
   return was_missing;
 }
 
+void Reader::begin_writing_statement(uint64_t statement) {
+  batch_place_.begin_statement(context_.engine().batch_limiter(), statement, context_.interrupt(),
+                               [this] { return context_.is_waited_for(); });
+}
+
 bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
   // Others would queue for our rows while we slept until the turn's batch ran, and a few keys gain less.
   if (context_.has_locked() && keys.size() <= usual_fetched_keys) {
@@ -423,11 +428,15 @@ bool Reader::prefetch(std::span<const TreeKey> keys, Arrival arrival) {
     return is_missing;
   }
   const auto is_for_writing = [](const TreeHold& hold) { return hold.mode == TreeMode::write; };
+  const bool is_batch = keys.size() >= keys_of_a_limited_batch && arrival != Arrival::leave &&
+                        std::ranges::any_of(context_.locker().trees, is_for_writing);
+  BatchLimiter& limiter = context_.engine().batch_limiter();
+  if (is_batch)
+    batch_place_.note_long_list(limiter, context_.interrupt(), [this] { return context_.is_waited_for(); });
   if (io::is_long_work()) {
     batch_place_.leave();
-  } else if (keys.size() >= keys_of_a_limited_batch && arrival != Arrival::leave && !context_.has_locked() &&
-             std::ranges::any_of(context_.locker().trees, is_for_writing)) {
-    batch_place_.enter(context_.engine().batch_limiter(), context_.interrupt());
+  } else if (is_batch && !context_.has_locked()) {
+    batch_place_.enter(limiter, context_.interrupt());
   }
   // One alone has nothing to overlap with.
   const auto leads_on = [](const TreeKey& key) { return key.leads_to.has_value(); };
@@ -538,7 +547,7 @@ void Reader::end_transaction() {
   erased_keys_.reset();
   fetched_keys_.reset();
   uncached_rows_.reset();
-  batch_place_.leave();
+  batch_place_.end();
   past_layouts_.clear();
   snapshot_.reset();
   imported_.reset();

@@ -132,6 +132,8 @@ class Reader {
   enum class Arrival : uint8_t { leave, await, await_to_change };
   bool prefetch(std::span<const TreeKey> keys, Arrival arrival);
   // Before a wait for another transaction, or for the client.
+  // BT3 in engine/batch_limiter.h.
+  void begin_writing_statement(uint64_t statement);
   void leave_batch_place() { batch_place_.leave(); }
   // For the keys that were prefetched together with this one, and came after it.
   void fetch_again_from(Bytes stored_key);
