@@ -13,5 +13,6 @@ A control file that cannot grow fails its save. At the start, a segment or manif
 ## Tests
 `LogFile.ASegmentWhoseNameFindsTheDiskFullIsRefusedUntilThereIsRoom`, `LogFile.WhatAKilledProcessLeftIsMadeDurableThoughTheFirstSyncFindsTheDiskFull` and `ControlFile.ASyncThatFindsTheDiskFullFailsTheSaveAndStopsNobody`.
 
-## Cost
+## Cost, and what remains
 None while there is room.
+The sync of a store's file of pages at its start still halts the node, since that file is too large to be written again.
