@@ -41,4 +41,12 @@ That did not justify delaying a handover by up to 6 s, and the change was droppe
 
 ## The search for others
 
-`make paused-test` pauses the tests' nodes at random. CONTRIBUTING.md describes it.
+`make paused-test` pauses the tests' nodes at random. CONTRIBUTING.md describes it. In its first use, about half of the tests ran with pauses of up to 0.3 s, and the others with up to 0.5 s.
+The differential tests and those that depend on timing were left out. Four failed, all with the longer pauses.
+
+| Test | Cause | What was done |
+|---|---|---|
+| `test_nor_for_the_original_whose_place_it_has_taken` | A keeper had archived a tail of 8 bytes before the first primary reached it. Expiry rightly removed that, and the test took it for the first log | Its fixture looks only at the log's files, and demands that there are some |
+| `test_full_memory_nodes_keep_the_hot_set_through_scans` | Storage serves the misses of a memory node that is late (R4), and the test counts them | It runs apart from the load |
+| `test_writes_get_class_53_and_reads_go_on` | One keeper is dead and another was paused, so the error was `53000` and not `53100` | It runs apart from the load |
+| `test_healthy_means_that_a_wiped_store_has_its_pages_again` | Its load lost the connection, perhaps to a failover after two pauses in a row. The logs were not kept, and five more runs passed | Nothing |

@@ -34,7 +34,8 @@ def has_first_log(machines):
     add_rows(machines, 0, 30000)
     machines.operate("backup", "--to", f"{machines.servers}/daily/february")
     let_the_archive_catch_up(machines)
-    files = list(machines.directory.glob(f"*/archive/*/*/{0:016x}*"))
+    files = list(machines.directory.glob(f"*/archive/*/*/{0:016x}*.v3"))  # Not the tails from before the first primary, which nobody needs.
+    assert files
     return lambda: all(file.exists() for file in files)
 
 
