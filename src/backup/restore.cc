@@ -118,6 +118,7 @@ Result<RestorePoint> restore_pages(io::Environment& environment, const RestoreOp
   };
   ASSIGN_OR_RETURN(RestorePoint point, rebuild_pages(environment, parts, rebuild, load, show));
   point.signed_head = parts.front().label().signed_head;
+  point.is_of_separate_machines = parts.front().label().is_of_separate_machines();
   if (placement.is_spread()) placement.version = placement.restored_at = point.position;
   for (const LoadedStore& store : stores)
     RETURN_IF_ERROR(

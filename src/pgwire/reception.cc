@@ -283,7 +283,7 @@ void Reception::turn_away(Link& link, const sql::SqlError& refusal, const std::s
     failed_resumptions_.add();
   }
   (refusal.state == sqlstate::invalid_password ? wrong_passwords_ : other_refusals_).add();
-  log_refusal(link.socket().peer(), refusal, user);
+  log_refusal(link, refusal, user);
   link.replies().report(Severity::fatal, refusal);
   link.send_replies().ignore();
 }
@@ -344,7 +344,7 @@ sql::Failure Reception::serve(Link& link, sql::Engine& engine, sql::Settings set
 
 // It names only a user that exists, since a password is easily typed in place of a name. A stranger can cause
 // wrong passwords only as fast as the GuessLimiter lets it.
-void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusal, const std::string& user) {
+void Reception::log_refusal(const sql::Peer& peer, const sql::SqlError& refusal, const std::string& user) {
   const bool wrong_password = refusal.state == sqlstate::invalid_password;
   const bool lacks_right = refusal.state == sqlstate::insufficient_privilege ||
                            (refusal.state == sqlstate::invalid_authorization_specification && !user.empty());
@@ -355,7 +355,7 @@ void Reception::log_refusal(const io::Address& peer, const sql::SqlError& refusa
     spdlog::warn(
         "refused the client at {}: too many connections or wrong passwords; raise max-connections or pool "
         "them",
-        peer);
+        peer.address());
   }
 }
 

@@ -69,7 +69,7 @@ class Reception {
                      std::unique_ptr<trunk::Continuation> continuation);
   std::optional<CancelKey> enter(const sql::User& user, sql::Engine& engine,
                                  const trunk::Continuation* continuation);
-  void log_refusal(const io::Address& peer, const sql::SqlError& refusal, const std::string& user);
+  void log_refusal(const sql::Peer& peer, const sql::SqlError& refusal, const std::string& user);
   const io::TlsContext* tls() const { return tls_ ? &*tls_ : nullptr; }
 
   io::WorkerSet& workers_;

@@ -1,7 +1,8 @@
 """A stranger at the primary's monitoring port does not keep the administrator from giving orders. That port answers 250
-requests a second in order of arrival, so 3,000 requests silence it for 12 s."""
+requests a second, and shares them among its callers' addresses."""
 import contextlib
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -64,3 +65,13 @@ def test_status_does_not_deny_a_primary_that_serves(start_cluster, roles):
 
     eventually(is_healthy_under_a_flood)
     assert cluster.sql("SELECT 1") == [(1,)]
+
+
+def test_another_address_is_answered_beside_a_flood(start_cluster):
+    """In order of arrival it would wait for 12 s."""
+    node = start_cluster(memory_nodes=0, standbys=0).primary()
+    host, port = node["metrics_url"].split("/")[2].split(":")
+    flood(node, 3000)
+    with socket.create_connection((host, int(port)), timeout=5, source_address=("127.9.0.1", 0)) as balancer:
+        balancer.sendall(b"GET /health HTTP/1.1\r\n\r\n")
+        assert balancer.recv(100).startswith(b"HTTP/1.1 200")

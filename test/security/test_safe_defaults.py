@@ -3,6 +3,7 @@ import base64
 import contextlib
 import http.server
 import json
+import ssl
 import threading
 import urllib.error
 import urllib.request
@@ -83,10 +84,13 @@ def test_the_monitoring_port_asks_for_its_token(machines, tmp_path):
     create_cluster(machines)
     machines.wait_until_healthy_with(4)
 
-    def get(number, path, authorization=""):
-        request = urllib.request.Request(f"http://{machines.address(number, 1)}{path}", headers={"Authorization": authorization})
+    unverified = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    unverified.check_hostname, unverified.verify_mode = False, ssl.CERT_NONE
+
+    def get(number, path, authorization="", scheme="http"):
+        request = urllib.request.Request(f"{scheme}://{machines.address(number, 1)}{path}", headers={"Authorization": authorization})
         try:
-            with urllib.request.urlopen(request) as answer:
+            with urllib.request.urlopen(request, context=unverified) as answer:
                 return answer.status, answer.read()
         except urllib.error.HTTPError as refusal:
             return refusal.code, refusal.headers["WWW-Authenticate"]
@@ -101,6 +105,7 @@ def test_the_monitoring_port_asks_for_its_token(machines, tmp_path):
             assert get(number, path, right)[0] == 200, (path, right)
     assert [get(DATABASE, path)[0] for path in ("/health", "/primary", "/replica")] == [200, 200, 503]
     assert json.loads(get(DATABASE, "/cluster", "Bearer open:sesame")[1])["serving"]
+    assert [get(DATABASE, "/metrics", f"Bearer {token}", "https")[0] for token in ("open:sesame", "wrong")] == [200, 401]
 
 
 def test_status_does_not_take_an_answer_over_http_for_a_dead_nodes(machines):

@@ -44,6 +44,14 @@ def stop_and_swap(cluster, name, forged_name):
             path.write_bytes(content.replace(name.encode(), forged_name.encode()))
 
 
+def spoil_heads_in_pages(cluster):
+    start = Head(cluster.directory / "database-0").text[:len(CREATED)]
+    spoiled = bytes(byte ^ ord(one) ^ ord(other) for byte, one, other in zip(start, CREATED, FORGED, strict=True))
+    for path in cluster.directory.glob("storage-?/*/**/*"):
+        if path.is_file() and start in (content := path.read_bytes()):
+            path.write_bytes(content.replace(start, spoiled))
+
+
 def logs_in(cluster, user):
     cluster.connect().close()
     login = cluster.login() | {"user": user, "password": "a"}
@@ -417,11 +425,7 @@ def test_a_forged_user_does_not_come_to_life_in_a_restore(start_cluster, tmp_pat
     cluster = start_cluster(memory_nodes=0, standbys=0)
     stop_and_forge(cluster)
     if shown == "no head":
-        start = Head(cluster.directory / "database-0").text[:len(CREATED)]
-        spoiled = bytes(byte ^ ord(one) ^ ord(other) for byte, one, other in zip(start, CREATED, FORGED, strict=True))
-        for path in cluster.directory.glob("storage-?/*/**/*"):
-            if path.is_file() and start in (content := path.read_bytes()):
-                path.write_bytes(content.replace(start, spoiled))
+        spoil_heads_in_pages(cluster)
     cluster.up()
     assert not logs_in(cluster, FORGED)
     cluster.run("backup", "--to", tmp_path / "backup")

@@ -147,6 +147,10 @@ io::WallTime BackupLabel::as_of() const {
   return std::chrono::ceil<std::chrono::milliseconds>(has_ticks ? cluster_time.wall() : taken_at);
 }
 
+bool BackupLabel::is_of_separate_machines() const {
+  return cluster_directory.empty() && !std::ranges::all_of(keepers, &io::Address::is_loopback);
+}
+
 const PieceName* BackupLabel::find_piece(storage::ExtentId extent) const {
   const auto found = std::ranges::lower_bound(pieces, extent, {}, &PieceName::extent);
   return found != pieces.end() && found->extent == extent ? &*found : nullptr;

@@ -123,6 +123,9 @@ struct BackupLabel {
   // The time for people, in whole milliseconds. It has every commit that was acknowledged a millisecond
   // before.
   io::WallTime as_of() const;
+  // Whether the storage nodes are known to have had machines of their own. Others could read the master secret,
+  // or the cluster had none.
+  bool is_of_separate_machines() const;
   const PieceName* find_piece(storage::ExtentId extent) const;
 
   static Result<BackupLabel> decode(Bytes file);

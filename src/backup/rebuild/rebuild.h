@@ -24,7 +24,8 @@ struct RestorePoint {
   Lsn position{};
   io::WallTime as_of;
   log::TimelineId timeline{};
-  std::string signed_head;  // That of the label. Later ones are in the pages.
+  std::string signed_head;               // That of the label. Later ones are in the pages.
+  bool is_of_separate_machines = false;  // Likewise.
 };
 
 // Is given the image of each page by its slot, or an empty one. Tasks on several workers call it at once.

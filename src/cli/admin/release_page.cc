@@ -75,9 +75,9 @@ Result<std::string> release_by_primary(Target& target, const RepairRequest& requ
 
 Result<std::string> release_without_primary(Target& target, const RepairRequest& request, bool may_depose) {
   DatabaseOptions options{.cluster = target.cluster_id(),
-                          .guards_first_tree = false,  // It uses no memory node.
-                          .known_keepers = target.known_keepers()};
+                          .guards_first_tree = false};  // It uses no memory node.
   ASSIGN_OR_RETURN(options.storage_nodes, target.keepers());
+  options.known_keepers = target.known_keepers(options.storage_nodes.size());
   const io::Deadline deadline = io::after(patience);
   // Database nodes keep trying to start meanwhile, and one of them may take the log from us.
   for (bool is_first = true;; is_first = false) {

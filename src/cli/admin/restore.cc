@@ -27,6 +27,27 @@ constexpr std::string_view lack_of_archive =
 constexpr std::string_view lack_of_head =
     "The backup has no signed head, so the new cluster believes the users that it finds. Look at pg_roles.";
 
+constexpr std::string_view head_only_in_pages =
+    "The backup has no signed head, so its users count only if they were signed under this secret. If it was "
+    "taken under another, look for \"ignores user\" in `spillway status`, and see docs/guide/security.md.";
+
+// A storage node may have forged the users of such a backup. Without a key, no signature can be told from its own.
+bool guards_users(io::Environment& environment, const backup::RestorePoint& point) {
+  return !point.signed_head.empty() || (point.is_of_separate_machines && environment.credentials().keyring);
+}
+
+Status leave_head(io::Environment& environment, const std::string& directory,
+                  const backup::RestorePoint& point) {
+  return guards_users(environment, point)
+             ? cluster::leave_head_of_backup(environment, directory, point.signed_head)
+             : Status();
+}
+
+void warn_of_missing_head(io::Environment& environment, const backup::RestorePoint& point) {
+  if (point.signed_head.empty())
+    fmt::print("{}\n", guards_users(environment, point) ? head_only_in_pages : lack_of_head);
+}
+
 void remove_all_but(const std::string& directory, std::initializer_list<std::string_view> kept) {
   std::error_code ignored;
   const io::DiskCall listing;
@@ -61,11 +82,9 @@ Status restore_cluster(io::Environment& environment, const backup::RestoreSource
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(create_cluster(environment, manifest, point.position));
   for (const cluster::NodeRecord& node : manifest.nodes(cluster::NodeKind::storage)) {
-    if (node.keeps_log)
-      RETURN_IF_ERROR(
-          cluster::leave_head_of_backup(environment, manifest.path(node.name), point.signed_head));
+    if (node.keeps_log) RETURN_IF_ERROR(leave_head(environment, manifest.path(node.name), point));
   }
-  if (point.signed_head.empty()) fmt::print("{}\n", lack_of_head);
+  warn_of_missing_head(environment, point);
   if (manifest.settings().archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}. Start it with: spillway up --dir {}\n",
              backup::format_time(point.as_of), manifest.directory());
@@ -103,9 +122,8 @@ Status restore_own_share(io::Environment& environment, const backup::RestoreOpti
                    backup::restore_pages(environment, options, show_progress));
   RETURN_IF_ERROR(keeps_log ? storage::Node::create(environment, node, keepers, point.position)
                             : backup::mark_as_restored(environment.disk(), node.directory, point.position));
-  if (keeps_log)
-    RETURN_IF_ERROR(cluster::leave_head_of_backup(environment, node.directory, point.signed_head));
-  if (keeps_log && point.signed_head.empty()) fmt::print("{}\n", lack_of_head);
+  if (keeps_log) RETURN_IF_ERROR(leave_head(environment, node.directory, point));
+  if (keeps_log) warn_of_missing_head(environment, point);
   if (keeps_log && node.archive.empty()) fmt::print("{}\n", lack_of_archive);
   fmt::print("Restored the database as of {}, at position {}. The other nodes must reach the same.\n",
              backup::format_time(point.as_of), point.position);

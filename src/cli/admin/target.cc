@@ -16,6 +16,7 @@ using cluster::NodeRecord;
 constexpr io::Duration survey_time_limit = 1s;
 constexpr io::Duration retry_delay = 50ms;
 constexpr io::Duration lock_time_limit = 180s;
+constexpr size_t usual_keeper_count = 3;
 
 // Surveys in a row, one a second, that a primary may miss while its answer is awaited.
 constexpr int silences_after_failover = 3;
@@ -121,9 +122,11 @@ Result<std::vector<io::Address>> Target::keepers() {
   return addresses;
 }
 
-log::KnownKeepers Target::known_keepers() {
+log::KnownKeepers Target::known_keepers(size_t registered_keepers) {
   if (!environment_.credentials().keyring) return {};
-  log::KnownKeepers known{.keeper_count = manifest_ ? manifest_->keeper_count() : 0};
+  // KK5. More may have registered than there are voters, as during a replacement.
+  log::KnownKeepers known{.keeper_count = manifest_ ? manifest_->keeper_count()
+                                                    : std::min(registered_keepers, usual_keeper_count)};
   if (const auto record = registry_.read_membership(); record.ok()) {
     known.remembered = record->membership;
     known.recollections = {record->recollection()};

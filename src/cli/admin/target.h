@@ -41,7 +41,7 @@ class Target {
   Result<cluster::NodeRecord> find(const std::string& name, cluster::NodeKind kind);
   Result<std::vector<io::Address>> keepers();
   // What the database nodes have put into etcd. Nothing if that does not answer.
-  log::KnownKeepers known_keepers();
+  log::KnownKeepers known_keepers(size_t registered_keepers);
   Result<std::string> ask_primary(const cluster::ControlRequest& request, io::Deadline deadline);
 
   // For a local cluster. The first puts a node into its manifest, and the last stops it and takes it out.

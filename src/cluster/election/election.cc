@@ -149,12 +149,12 @@ std::vector<io::Address> Election::storage_nodes() const {
 
 log::KnownKeepers Election::known_keepers() {
   log::KnownKeepers known;
-  if (!believes_any_keepers_) {
+  if (io::now() >= forgets_keepers_until_) {
     known = watcher_.roster().known_keepers();
     if (environment_.credentials().keyring) known.recorded = watcher_.recorded().keepers;
-    known.named = options_.storage_nodes;
-    known.keeper_count = options_.keeper_count;
   }
+  known.named = options_.storage_nodes;
+  known.keeper_count = options_.keeper_count;
   known.record = &record_;
   known.vacant_epoch = vacant_epoch_;
   known.recollections = {watcher_.recollection(), watcher_.recorded()};
@@ -177,7 +177,6 @@ Status Election::remember_keepers(const Database& database) {
   awaits_etcd_until_.reset();
   if (!database.holds_lease() && !watcher_.roster().keepers.voters.empty())
     return {};  // A successor may know better.
-  believes_any_keepers_ = false;
   return watcher_.note_log(database.storage_membership(), txn::DatabaseParts::lineage_of(database));
 }
 

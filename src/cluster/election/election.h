@@ -47,8 +47,8 @@ class Election {
 
   std::vector<io::Address> storage_nodes() const;
   log::KnownKeepers known_keepers();
-  // On the operator's word, until this node next leads.
-  void believe_any_keepers() { believes_any_keepers_ = true; }
+  // On the operator's word. Meanwhile it goes by its flags, as a new node does (KK5).
+  void forget_keepers_until(io::Instant end) { forgets_keepers_until_ = end; }
   // For a primary, which calls it several times a second. Fails once its log is known to be a fork (RL6).
   Status remember_keepers(const Database& database);
   // For a primary. Until it is cancelled, it asks the other database nodes and all storage nodes for proof of
@@ -86,7 +86,7 @@ class Election {
   Status last_poll_;
   std::optional<ChangeOfRole> change_;  // Since the last poll.
   size_t handovers_under_way_ = 0;
-  bool believes_any_keepers_ = false;
+  io::Instant forgets_keepers_until_;
   std::string obstacle_;  // Why the last takeover failed, unless somebody has led since.
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <boost/beast/http/parser.hpp>
@@ -30,6 +31,28 @@ constexpr io::Duration connection_time_limit = 10s;
 // The metrics of a primary take a few tenths of a millisecond to write.
 constexpr io::Duration time_per_answer = 4ms;
 constexpr int answers_in_a_burst = 64;
+constexpr char tls_handshake = 22;  // The first byte of such a record. No method of HTTP begins with it.
+
+// Gives back the byte that has been read from `socket`, which must outlive it.
+class PeekedSocket final : public io::Socket {
+ public:
+  PeekedSocket(io::Socket& socket, char first) : socket_(socket), first_(first) {}
+
+  Result<size_t> read_some(std::span<char> buffer, io::Deadline deadline) override {
+    if (!first_) return socket_.read_some(buffer, deadline);
+    buffer.front() = *std::exchange(first_, std::nullopt);
+    return size_t{1};
+  }
+  Status write(Bytes bytes, io::Deadline deadline) override { return socket_.write(bytes, deadline); }
+  void shutdown() override { socket_.shutdown(); }
+  void stop_reading() override { socket_.stop_reading(); }
+  bool has_peer_closed() const override { return socket_.has_peer_closed(); }
+  io::Address peer() const override { return socket_.peer(); }
+
+ private:
+  io::Socket& socket_;
+  std::optional<char> first_;
+};
 
 template <typename Message>
 Status send(io::Socket& socket, Message& message, io::Deadline deadline, bool has_body = true) {
@@ -103,40 +126,49 @@ HttpServer::HttpServer(io::Environment& environment, std::unique_ptr<io::Listene
       login_(std::move(login)),
       max_connections_(
           std::min(most_connections, environment.process().descriptor_limit / descriptors_per_connection)),
+      queue_(environment, max_connections_, time_per_answer, answers_in_a_burst),
       tasks_(environment) {
+  if (!login_.token.empty()) {
+    Result<io::TlsContext> tls = io::TlsContext::self_signed();
+    if (tls.ok()) {
+      tls_ = *std::move(tls);
+    } else {
+      spdlog::error("the monitoring port offers no TLS: {}", tls.status());
+    }
+  }
   tasks_.spawn([this] { accept_connections(); });
 }
 
+// It never lets the kernel's queue fill, since that serves callers in order of arrival.
 void HttpServer::accept_connections() {
   while (!io::is_cancelled()) {
-    if (const io::Instant turn = paid_off_at_ - answers_in_a_burst * time_per_answer; turn > io::now()) {
-      io::sleep_until(turn).ignore();
-      continue;
-    }
-    // Those that were evicted keep their descriptors until they have had a turn.
+    // Those that were evicted keep their descriptors until their tasks have run.
     if (tasks_.size() > max_connections_ + max_connections_ / 2 + 1) {
       io::sleep_for(1ms).ignore();
       continue;
     }
     // Unbounded: it waits for callers, until it is cancelled.
     Result<std::unique_ptr<io::Socket>> socket = listener_->accept(io::no_deadline);
-    if (!socket.ok()) {
+    if (socket.ok()) {
+      tasks_.spawn([this, socket = *std::move(socket)]() mutable { serve(std::move(socket)).ignore(); });
+    } else {
       io::sleep_for(100ms).ignore();
-    } else if (tasks_.size() <= max_connections_ || lobby_.evict_oldest()) {
-      tasks_.spawn([this, socket = *std::move(socket)] { answer(*socket); });
     }
   }
 }
 
-void HttpServer::answer(io::Socket& socket) {
+Status HttpServer::serve(std::unique_ptr<io::Socket> accepted) {
   const io::Deadline deadline = io::after(connection_time_limit);
-  const auto request = [&] {
-    const io::Lobby::Stay stay(lobby_, socket);
-    return receive<true>(socket, 0, deadline);
-  }();
+  FairQueue::Place place(queue_, *accepted);
+  char first = 0;
+  RETURN_IF_ERROR(accepted->read_exactly({&first, 1}, deadline));
   // A connection that asks nothing costs next to nothing, and must not use up the rate of those that do.
-  if (request.ok()) paid_off_at_ = std::max(paid_off_at_, io::now()) + time_per_answer;
+  RETURN_IF_ERROR(place.await_turn(deadline));
+
   const io::BackgroundScope background;
+  std::unique_ptr<io::Socket> socket = std::make_unique<PeekedSocket>(*accepted, first);
+  if (tls_ && first == tls_handshake) RETURN_IF_ERROR(tls_->accept(socket, deadline));
+  const auto request = receive<true>(*socket, 0, deadline);
   HttpResponse response{.status = 400, .body = "only GET, HEAD and OPTIONS are understood here\n"};
   const http::verb method = request.ok() ? request->method() : http::verb::unknown;
   if (method == http::verb::get || method == http::verb::head || method == http::verb::options) {
@@ -151,7 +183,8 @@ void HttpServer::answer(io::Socket& socket) {
   message.set(http::field::content_type, response.content_type);
   if (response.status == 401) message.set(http::field::www_authenticate, R"(Basic realm="Spillway")");
   message.set(http::field::cache_control, "no-store");
-  send(socket, message, deadline, method != http::verb::head).ignore();
+  RETURN_IF_ERROR(send(*socket, message, deadline, method != http::verb::head));
+  return io::end_tls(*socket, deadline);
 }
 
 }  // namespace spillway::cluster

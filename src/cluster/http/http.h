@@ -4,12 +4,14 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/units.h"
+#include "cluster/http/fair_queue.h"
 #include "io/environment.h"
-#include "io/lobby.h"
+#include "io/tls.h"
 
 namespace spillway::cluster {
 
@@ -37,7 +39,8 @@ struct HttpLogin {
 };
 
 // Answers GET requests, on the worker that made it. It does so in the background, and at a bounded rate, so
-// that a flood of requests waits in the kernel's queue of connections and takes little from the node.
+// that a flood of requests takes little from the node. An address that floods it crowds out only itself.
+// With a token it also speaks TLS, on the same port, to a caller who begins with that.
 class HttpServer {
  public:
   using Handler = std::function<HttpResponse(std::string_view path)>;
@@ -47,14 +50,14 @@ class HttpServer {
 
  private:
   void accept_connections();
-  void answer(io::Socket& socket);
+  Status serve(std::unique_ptr<io::Socket> socket);
 
   const std::unique_ptr<io::Listener> listener_;
   const Handler handler_;
   const HttpLogin login_;
   const size_t max_connections_;
-  io::Lobby lobby_;
-  io::Instant paid_off_at_;  // When the answers so far would have ended, had they kept to the rate.
+  std::optional<io::TlsContext> tls_;
+  FairQueue queue_;
   io::TaskGroup tasks_;
 };
 

@@ -32,5 +32,34 @@ TEST(HttpServer, AFloodIsAnsweredAtABoundedRateAndANewcomerStillGetsItsTurn) {
   });
 }
 
+TEST(HttpServer, AnAddressThatFloodsItKeepsNoOtherWaiting) {
+  io::Simulation simulation(1);
+  io::Machine& node = simulation.add_machine("node", 1);
+  io::Machine& stranger = simulation.add_machine("stranger", 1);
+  simulation.run([&] {
+    node.run([&] {
+      const HttpRequest request{.server = {"node", 80}, .target = "/health"};
+      const HttpServer server(node, *node.network().listen(request.server),
+                              [](std::string_view) { return HttpResponse(); });
+      io::TaskGroup flood(node);
+      for (int sender = 0; sender < 500; ++sender) {
+        flood.spawn([&] {
+          stranger.run([&] {
+            for (int sent = 0; sent < 20; ++sent) {
+              fetch(stranger, request, io::after(5s)).status().ignore();
+              io::sleep_for(50ms).ignore();
+            }
+          });
+        });
+      }
+      for (int check = 0; check < 10; ++check) {
+        ASSERT_OK(io::sleep_for(50ms));
+        EXPECT_OK(fetch(node, request, io::after(50ms)));
+      }
+      flood.join();
+    });
+  });
+}
+
 }  // namespace
 }  // namespace spillway::cluster

@@ -167,7 +167,12 @@ class DatabaseRole final : public Role {
 
   void await_word_to_adopt_users() {
     if (io::wait_for_confirmation(environment_.disk(), settings_.directory, adoption_flag).ok())
-      adopts_until_ = io::after(time_to_adopt_users);
+      adopt_until(io::after(time_to_adopt_users));
+  }
+
+  void adopt_until(io::Instant end) {
+    adopts_until_ = end;
+    election_.forget_keepers_until(end);
   }
 
   // O6.
@@ -244,7 +249,6 @@ class DatabaseRole final : public Role {
     environment_.set_standing_by(false);
     const io::Instant start = io::now();
     const bool adopts_users = start < adopts_until_;
-    if (adopts_users) election_.believe_any_keepers();
     standby_.dismiss_readers();
     DatabaseOptions options{.cluster = node_.cluster,
                             .storage_nodes = election_.storage_nodes(),
@@ -266,7 +270,7 @@ class DatabaseRole final : public Role {
     ASSIGN_OR_RETURN(primary_,
                      Primary::open(environment_, options, settings_.limits, settings_.temporary_file_bytes,
                                    std::move(witnesses), standby_.follower(), start + take_over_time_limit));
-    if (adopts_users) adopts_until_ = {};
+    if (adopts_users) adopt_until({});
     standby_.reset();
     election_.remember_keepers(primary_->database()).ignore();  // If it fails, so does the next in lead().
     exchange_with_orders();

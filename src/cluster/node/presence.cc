@@ -29,7 +29,7 @@ HttpResponse json_response(const Json& json) {
   return {.content_type = "application/json", .body = to_text(json)};
 }
 
-// The monitoring port is plain HTTP, and may have no login. A trouble quotes the names of tables and users, and an error that follows
+// The monitoring port may be plain HTTP, and have no login. A trouble quotes the names of tables and users, and an error that follows
 // one may show a value.
 NodeStatus for_strangers(NodeStatus status) {
   const size_t first_name = status.trouble.find('"');

@@ -64,7 +64,6 @@ Result<std::string> find_head_for_backup(io::Environment& environment, ClusterId
 }
 
 Status leave_head_of_backup(io::Environment& environment, const std::string& node_directory, Bytes head) {
-  if (head.empty()) return {};
   const RestoredHead restored{std::string(head), signer_of_database_nodes(environment)};
   return environment.disk().replace_file(path_of_head(node_directory), restored.encode());
 }

@@ -17,7 +17,8 @@ Result<std::string> find_head_for_backup(io::Environment& environment, ClusterId
                                          const std::vector<io::Address>& keepers,
                                          const std::vector<io::Address>& etcd, const log::Lineage& lineage);
 
-// WQ4. For the directory of a keeper that has been restored, and not yet started.
+// WQ4. For the directory of a keeper that has been restored, and not yet started. With an empty head, only
+// one in the pages will count, and only if the key of this process or of the primary verifies it.
 Status leave_head_of_backup(io::Environment& environment, const std::string& node_directory, Bytes head);
 
 }  // namespace spillway::cluster

@@ -210,7 +210,7 @@ Status HeadExchange::settle() {
 
   sql::Testimony testimony = quorum_.weigh(answers());
   testimony.trusts_all_rows = options_.trusts_all_rows;
-  if (!testimony.newest && !testimony.restored && !is_restored())
+  if (testimony.trusts_any_signer && !is_restored())
     recall_former_seals(environment_, database_, options_.cluster, options_.etcd, options_.former_seals,
                         testimony);
   RETURN_IF_ERROR(seal_.settle(testimony));

@@ -95,12 +95,14 @@ sql::Testimony WitnessQuorum::weigh(Answers answers) const {
     if (head.is_in(lineage) && (!testimony.newest || head.counter > testimony.newest->counter))
       testimony.newest = head;
   }
-  if (const RestoredHead* restored = testimony.newest ? nullptr : find_restored_head(answers)) {
+  const RestoredHead* const restored = testimony.newest ? nullptr : find_restored_head(answers);
+  if (restored != nullptr) {
+    testimony.counts_without_head = [](Bytes, Bytes) { return false; };
     testimony.restored = head_in(restored->head);
     if (testimony.restored) testimony.former_signers.insert(testimony.restored->signer);
     if (!restored->later_signer.empty()) testimony.former_signers.insert(restored->later_signer);
   }
-  testimony.trusts_any_signer = !testimony.newest && !testimony.restored;
+  testimony.trusts_any_signer = !testimony.newest && restored == nullptr;
   return testimony;
 }
 

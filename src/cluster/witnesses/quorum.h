@@ -7,6 +7,7 @@
 //        only if a majority of the keepers hold heads by that signer, so a former key stops counting as soon
 //        as the keepers have a head by the new one.
 //   WQ4. While no witness has a head of this log, the one that a restore has left with most keepers counts.
+//        If the backup had none, no row counts without a head in the pages by a key that the operator has given.
 #pragma once
 
 #include <optional>

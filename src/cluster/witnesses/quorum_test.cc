@@ -123,5 +123,15 @@ TEST(WitnessQuorum, NoOneKeeperCanHideOrReplaceTheHeadOfARestore) {
       make_quorum().weigh(Answers{holding(keeper, 3), left_by_restore(2), left_by_restore(2)}).restored);
 }
 
+TEST(WitnessQuorum, AfterARestoreWithoutAHeadOnlyTheOperatorsKeysCount) {
+  WitnessAnswer honest{keeper};
+  honest.note(RestoredHead{"", "given to the restore"}.encode());
+  const sql::Testimony testimony =
+      make_quorum().weigh(Answers{holding(keeper, 9, "its own"), honest, honest});
+  EXPECT_FALSE(testimony.trusts_any_signer);
+  EXPECT_THAT(testimony.former_signers, testing::ElementsAre("given to the restore"));
+  EXPECT_FALSE(*testimony.counts_without_head("uforged", ""));
+}
+
 }  // namespace
 }  // namespace spillway::cluster

@@ -10,7 +10,7 @@
 namespace spillway::cluster {
 
 struct RestoredHead {
-  std::string head;  // From the backup's label. It names a point of the former log.
+  std::string head;  // From the backup's label, if that has one. It names a point of the former log.
   // The database nodes' public key under the secret that the restore was given, if any. The archive has heads
   // by that key if the secret was changed after the backup.
   std::string later_signer;

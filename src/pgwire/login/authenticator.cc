@@ -82,7 +82,7 @@ sql::Failure Authenticator::authenticate(Link& link, const sql::Engine& engine, 
   const Result<std::string> signature =
       demand_proof(link, name, password ? *password : decoy_for(name), deadline);
   if (!signature.ok() && !signature.status().is(Code::not_permitted)) return link_failure(signature.status());
-  if (!guesses_.await_turn(link.socket().peer().host, name, signature.ok()))
+  if (!guesses_.await_turn({link.socket().peer().host, link.gateway_host()}, name, signature.ok()))
     return failure(sqlstate::too_many_connections,
                    "too many wrong passwords from this address; try again later");
   if (!signature.ok()) {
@@ -112,7 +112,7 @@ void Authenticator::question_stranded_caller(Link& link, const std::string& name
   const Status proof = demand_proof(link, name, password ? *password : decoy_for(name), deadline).status();
   if (!proof.ok() && !proof.is(Code::not_permitted)) return callers.note_no_answer(host, name);
   // A guesser could tell a right password by the lead's moving.
-  if (guesses_.await_turn(host, name, proof.ok()) && proof.ok()) callers.note_proof();
+  if (guesses_.await_turn({host, link.gateway_host()}, name, proof.ok()) && proof.ok()) callers.note_proof();
 }
 
 bool Authenticator::demands_tls(const Link& link) const {

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <functional>
+
 #include "io/sim/simulation.h"
 
 namespace spillway::pgwire {
@@ -15,7 +18,7 @@ TEST(GuessLimiter, OnlyTheGuessedNameAtTheGuessersAddressWaits) {
     GuessLimiter limiter;
     const auto delay_of = [&](const std::string& host, std::string_view name, bool is_right) {
       const io::Instant began = io::now();
-      EXPECT_TRUE(limiter.await_turn(host, name, is_right));
+      EXPECT_TRUE(limiter.await_turn({host}, name, is_right));
       return io::now() - began;
     };
     for (int guess = 0; guess <= GuessLimiter::undelayed; ++guess)
@@ -27,6 +30,54 @@ TEST(GuessLimiter, OnlyTheGuessedNameAtTheGuessersAddressWaits) {
 
     io::sleep_for(3s).ignore();
     EXPECT_LT(delay_of("a", "till", false), 1ms);
+  });
+}
+
+void with_limiter(const std::function<void(GuessLimiter&)>& story) {
+  io::Simulation simulation(1);
+  simulation.run([&] {
+    GuessLimiter limiter;
+    story(limiter);
+  });
+}
+
+io::Duration time_for(GuessLimiter& limiter, const GuessLimiter::Client& client, bool is_right) {
+  const io::Instant began = io::now();
+  EXPECT_TRUE(limiter.await_turn(client, "till", is_right));
+  return io::now() - began;
+}
+
+TEST(GuessLimiter, AGatewayThatMakesAddressesUpIsLimitedAsAWhole) {
+  with_limiter([](GuessLimiter& limiter) {
+    EXPECT_LT(time_for(limiter, {"regular", "rogue"}, true), 1ms);
+    io::Duration total{};
+    for (int guess = 0; guess < 3000; ++guess)
+      total += time_for(limiter, {std::to_string(guess), "rogue"}, false);
+    EXPECT_GT(total, 44s);
+    EXPECT_LT(time_for(limiter, {"regular", "rogue"}, true), 1ms);
+    EXPECT_LT(time_for(limiter, {"new", "honest"}, true), 1ms);
+    EXPECT_GT(time_for(limiter, {"new", "rogue"}, true), 10ms);
+  });
+}
+
+TEST(GuessLimiter, AGatewayCannotDelayAnAddressThatComesAnotherWay) {
+  with_limiter([](GuessLimiter& limiter) {
+    for (int guess = 0; guess < 100; ++guess) time_for(limiter, {"a", "rogue"}, false);
+    EXPECT_LT(time_for(limiter, {"a", "honest"}, true), 1ms);
+    EXPECT_LT(time_for(limiter, {"a"}, false), 1ms);
+    EXPECT_LT(time_for(limiter, {"a"}, true), 1ms);
+  });
+}
+
+TEST(GuessLimiter, OneGuesserSlowsNobodyElseOnItsGatewayAndGainsNothingByChangingWays) {
+  with_limiter([](GuessLimiter& limiter) {
+    const std::array<std::string, 3> ways{"", "first", "second"};
+    io::Duration total{};
+    for (size_t guess = 0; guess < 300; ++guess) {
+      total += time_for(limiter, {"a", ways[guess % ways.size()]}, false);
+      EXPECT_LT(time_for(limiter, {std::to_string(guess), "first"}, true), 1ms);
+    }
+    EXPECT_GT(total, 72s);
   });
 }
 

@@ -78,6 +78,7 @@ Status Trunk::take_batch(Bytes batch) {
 
 std::unique_ptr<Stream> Trunk::add_stream(StreamId id, uint64_t replied, uint64_t reply_limit) {
   auto stream = std::make_unique<Stream>(shared_from_this(), id, replied, reply_limit);
+  stream->origin.leg.gateway_host = gateway_address_.host;
   streams_.emplace(id, stream.get());
   stream_count_ = streams_.size();
   return stream;
@@ -96,7 +97,8 @@ bool Trunk::take(const Open& open) {
   std::unique_ptr<Stream> stream = add_stream(open.stream, 0, open.reply_limit);
   Origin& origin = stream->origin;
   origin.address = {std::string(open.host), open.port};
-  origin.leg = {origin.address.is_loopback(), open.is_encrypted, std::string(open.certificate_hash)};
+  origin.leg = {gateway_address_.host, origin.address.is_loopback(), open.is_encrypted,
+                std::string(open.certificate_hash)};
   if (origin.leg.is_local && !gateway_address_.is_loopback()) origin.address.host = gateway_address_.host;
   term_.handlers.log_in(std::move(stream));
   return true;

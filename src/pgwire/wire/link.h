@@ -15,7 +15,8 @@ namespace spillway::pgwire {
 
 // What a gateway says of its connection to a client.
 struct GatewayLeg {
-  bool is_local = false;  // The client is on the gateway's machine.
+  std::string gateway_host;  // This alone is not the gateway's word.
+  bool is_local = false;     // The client is on the gateway's machine.
   bool is_encrypted = false;
   std::string certificate_hash;
 };
@@ -32,6 +33,9 @@ class Link final : public Transport {
   io::Socket& socket() { return *socket_; }
 
   io::Address address() const override { return socket_->peer(); }
+  std::string gateway_host() const override {
+    return gateway_leg_ == nullptr ? "" : gateway_leg_->gateway_host;
+  }
   bool has_gone() const override { return socket_->has_peer_closed(); }
   io::Silence probe() override { return socket_->probe_peer(); }
   void stop_probing() override { socket_->stop_probing(); }

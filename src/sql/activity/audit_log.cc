@@ -15,6 +15,13 @@ namespace {
 
 std::string escaped(std::string_view name) { return absl::Utf8SafeCHexEscape(std::string(name)); }
 
+// A gateway that has been taken over can report any address, but not hide that it was the one who did.
+std::string describe_address(const Peer* client) {
+  if (client == nullptr) return "none";
+  const std::string gateway = client->gateway_host();
+  return fmt::format("{}{}{}", client->address(), gateway.empty() ? "" : ", gateway ", gateway);
+}
+
 std::string describe_act(const Activity& activity, std::string_view role, std::string statement) {
   const auto finish = io::InterruptScope::uninterruptible();
   const auto refusal = MemoryRefusal::forbidden();
@@ -23,8 +30,7 @@ std::string describe_act(const Activity& activity, std::string_view role, std::s
   std::ranges::replace_if(statement, absl::ascii_iscntrl, '?');
   return fmt::format(R"(user "{}", role "{}", database "{}", address {}, session {}: {})",
                      escaped(session.user.name), escaped(role), escaped(session.database),
-                     session.client ? fmt::format("{}", *session.client) : "none", session.backend_id,
-                     statement);
+                     describe_address(activity.peer()), session.backend_id, statement);
 }
 
 void write_audit_line(std::string_view event, std::string_view description) {
@@ -85,9 +91,9 @@ void log_refusal(const Activity& session, std::string_view role, std::string_vie
                    describe_act(session, role, Fingerprint::of(statement, SIZE_MAX).text));
 }
 
-void log_refused_login(const io::Address& client, std::string_view user, SqlState state,
-                       std::string_view reason) {
-  spdlog::warn(R"(audit: refusal {}, user "{}", address {}: {})", state.code, escaped(user), client, reason);
+void log_refused_login(const Peer& client, std::string_view user, SqlState state, std::string_view reason) {
+  spdlog::warn(R"(audit: refusal {}, user "{}", address {}: {})", state.code, escaped(user),
+               describe_address(&client), reason);
 }
 
 }  // namespace spillway::sql

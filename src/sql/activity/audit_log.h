@@ -46,7 +46,6 @@ class AuditedChanges {
 
 void log_refusal(const Activity& session, std::string_view role, std::string_view statement, SqlState state);
 // The name is empty if there is no such user.
-void log_refused_login(const io::Address& client, std::string_view user, SqlState state,
-                       std::string_view reason);
+void log_refused_login(const Peer& client, std::string_view user, SqlState state, std::string_view reason);
 
 }  // namespace spillway::sql

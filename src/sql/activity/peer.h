@@ -11,6 +11,8 @@ class Peer {
   virtual ~Peer() = default;
 
   virtual io::Address address() const = 0;
+  // Of the gateway on whose word the address rests. Empty for a client that has come directly.
+  virtual std::string gateway_host() const { return {}; }
   // Whether the client has closed its end, or is known to be dead, even if some of its bytes are still unread.
   virtual bool has_gone() const = 0;
   // As io::Socket::probe_peer() and stop_probing().
