@@ -1,6 +1,7 @@
 """A gateway is believed about its clients' addresses only so far (docs/guide/gateways.md). To the primary, one that
 makes addresses up looks like an honest one whose clients come from ever new addresses."""
 import base64
+import re
 import socket
 import struct
 import time
@@ -38,6 +39,5 @@ def test_new_addresses_do_not_evade_the_limit_and_the_audit_log_names_the_gatewa
 
     with connect_through(cluster) as connection:
         connection.execute("CREATE TABLE audited ()")
-    for event in "refusal 28P01", "committed":
-        eventually(lambda: any(f"audit: {event}" in line and ", gateway 127.0.0.1" in line
-                               for line in (cluster.directory / "logs/database-0.log").read_text().splitlines()))
+    log = cluster.directory / "logs/database-0.log"
+    eventually(lambda: {"refusal 28P01", "committed"} <= set(re.findall(r"audit: (.*?),.*, gateway 127.0.0.1", log.read_text())))
