@@ -71,6 +71,14 @@ def empty(cluster, name):
     directory.mkdir(mode=0o700)
 
 
+def up_again(cluster):
+    """Keepers that have all restarted beside an empty etcd wait for the operator's word."""
+    if any((cluster.directory / "etcd-0").iterdir()):
+        cluster.up()
+    else:
+        up_on_trust(cluster)
+
+
 def change_secret(cluster):
     (cluster.directory / "secret").write_text(secrets.token_hex(32))
 
@@ -91,7 +99,7 @@ def test_it_cannot_make_a_user_that_nobody_has_created(start_cluster, meanwhile)
     cluster = start_cluster()
     stop_and_forge(cluster)
     meanwhile(cluster)
-    cluster.up()
+    up_again(cluster)
     for _ in range(2):
         assert not logs_in(cluster, FORGED)
         assert logs_in(cluster, "till")
@@ -127,13 +135,13 @@ def test_the_operator_can_have_unsealed_users_adopted_but_the_flag_counts_only_o
     stop_and_forge(cluster)
     cluster.up()
     command = command_of(cluster, "database-0")
-    keepers = {f"storage-{i}": command_of(cluster, f"storage-{i}") for i in range(3)}
+    others = {name: command_of(cluster, name) for name in ("etcd-0", "storage-0", "storage-1", "storage-2")}
     cluster.kill("database-0")
     adopt_the_forged_user(cluster, command)
 
     await_sealing(cluster)
     stop_and_swap(cluster, FORGED, CREATED)
-    for name, its_command in keepers.items():
+    for name, its_command in others.items():
         start_by_hand(cluster, name, its_command)
     start_by_hand(cluster, "database-0", [*command, "--adopt-users"])
     assert not logs_in(cluster, CREATED)
@@ -213,7 +221,7 @@ def test_it_cannot_bring_back_a_dropped_user_or_an_old_password(start_cluster, t
     change_users(cluster)
     stop_and_replay()
     meanwhile(cluster)
-    cluster.up()
+    up_again(cluster)
     for _ in range(2):
         assert users_who_log_in(cluster) == ["till"]
         assert roles_of(cluster) == ["till"]
@@ -452,7 +460,7 @@ def test_the_archive_brings_the_users_of_its_time(start_cluster, tmp_path, meanw
     cluster.run("backup", "--to", tmp_path / "backup")
     cluster.run("down")
     meanwhile(cluster)
-    cluster.up()
+    up_again(cluster)
     change_users(cluster)
     cluster.sql("CREATE USER till PASSWORD 'a'")
     let_the_archive_catch_up(cluster, "database-0", ["storage-0", "storage-1", "storage-2"])

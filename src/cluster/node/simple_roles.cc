@@ -122,6 +122,8 @@ class StorageRole final : public Role {
 }  // namespace
 
 std::string trouble_of_store(const storage::StoreFigures& store) {
+  if (store.is_ahead_of_the_log)
+    return "has pages with commits that the keepers' log lacks; see docs/guide/operating.md#two-logs";
   if (store.quarantined_pages != 0) {
     return fmt::format(
         "has quarantined page {}{}, since the log holds redo that does not apply; see `spillway "
@@ -156,8 +158,15 @@ std::string trouble_of_store(const storage::StoreFigures& store) {
 }
 
 Result<std::unique_ptr<Role>> start_memory_role(io::Environment& environment, const NodeSettings& settings) {
-  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node,
-                   memory::Node::start(environment, memory_options_for(settings)));
+  return start_memory_role_on(environment, settings, nullptr);
+}
+
+Result<std::unique_ptr<Role>> start_memory_role_on(
+    io::Environment& environment, const NodeSettings& settings,
+    std::function<std::shared_ptr<memory::Segment>(size_t)> open_segment) {
+  memory::NodeOptions options = memory_options_for(settings);
+  options.open_segment = std::move(open_segment);
+  ASSIGN_OR_RETURN(std::unique_ptr<memory::Node> node, memory::Node::start(environment, options));
   return std::make_unique<MemoryRole>(std::move(node));
 }
 

@@ -61,8 +61,12 @@ sql::Failure Responder::confirm() {
   if (sql::Failure refusal = confirm_deferred()) return refusal;
   last_completion_.reset();
   refusal_ = session_->confirm(std::exchange(dependency_, Dependency::none));
-  if (refusal_) transport_.note_failure(*refusal_);
-  return refusal_ ? drop_replies() : nullptr;
+  if (!refusal_) {
+    bytes_to_keep_ = 0;
+    return nullptr;
+  }
+  transport_.note_failure(*refusal_);
+  return drop_replies();
 }
 
 sql::Failure Responder::confirm_deferred() {
@@ -79,13 +83,13 @@ sql::Failure Responder::confirm_deferred() {
   } else {
     const DeferredAnswers::Losses losses = deferred_.refuse_all(*refusal_, client_encoding());
     if (losses.settings) forget_reported_settings();
-    untold_refusal_ = losses.block ? std::make_unique<sql::SqlError>(*refusal_) : nullptr;
+    is_block_untold_ = losses.block;
   }
   return drop_replies();
 }
 
 sql::Failure Responder::drop_replies() {
-  replies_.clear();
+  replies_.cut_back_to(bytes_to_keep_);
   dependency_ = Dependency::none;
   last_completion_.reset();
   if (leaves_commit_in_doubt(*refusal_)) farewell_ = std::make_unique<sql::SqlError>(*refusal_);
@@ -100,6 +104,7 @@ void Responder::send_error(sql::Failure error) {
 sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
   if (leaves_commit_in_doubt(*error)) {
     replies_.clear();
+    bytes_to_keep_ = 0;
     farewell_ = std::move(error);
     return nullptr;
   }
@@ -109,19 +114,16 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
     end(std::move(error));
     return nullptr;
   }
-  if (session_->has_unanswered_reset() &&
-      (refusal_ || is_refusal(*error) || error->state == sqlstate::query_canceled)) {
+  if (session_->must_not_survive(*error)) {
     end(refusal_ ? std::make_unique<sql::SqlError>(*refusal_) : std::move(error));  // O5.
     return nullptr;
   }
-  if (sql::Failure untold = std::move(untold_refusal_);
-      untold && error->state == sqlstate::in_failed_sql_transaction)
-    error = std::move(untold);
   const Dependency dependency = refusal_ ? Dependency::none : dependency_of(*error);
   if (refusal_) {
-    CHECK(replies_.bytes().empty());  // O4.
-    error = std::move(refusal_);
+    CHECK(replies_.bytes().size() == bytes_to_keep_);  // O4.
+    error = std::make_unique<sql::SqlError>(*refusal_);
     disown();
+    session_->fail();
   } else {
     session_->fail_with(*error);
   }
@@ -134,8 +136,9 @@ sql::Failure Responder::try_to_send(sql::Failure error, bool may_defer) {
 
 // O2.
 void Responder::disown() {
-  refusal_.reset();
-  session_->disown_unconfirmed();
+  const sql::Failure refusal = std::move(refusal_);
+  session_->disown_unconfirmed(*refusal);
+  if (!std::exchange(is_block_untold_, false)) session_->fail_with(*refusal);
   prepared_->note_refusal();
   session_->profiles().note_answer();
 }
@@ -143,7 +146,8 @@ void Responder::disown() {
 void Responder::send_commit_error(sql::Failure error) {
   if (last_completion_) {
     const bool is_last_reply = last_completion_->end == replies_.bytes().size();
-    if (is_last_reply && is_refusal(*error)) replies_.cut_back_to(last_completion_->begin);
+    if (is_last_reply && is_refusal(*error))
+      replies_.cut_back_to(std::max(last_completion_->begin, bytes_to_keep_));
     return send_error(std::move(error));
   }
   if (is_refusal(*error)) return end(std::move(error));
@@ -165,7 +169,6 @@ void Responder::send_ready() {
 }
 
 void Responder::end_request() {
-  if (untold_refusal_ && session_->status() != sql::TransactionStatus::failed) untold_refusal_.reset();
   const bool awaits_client = transport_.inbox().unread().empty();
   const bool is_alone = awaits_client && deferred_.empty() && !session_->has_unconfirmed_commit();
   if (is_alone || refusal_ || !session_->can_defer_answer() || session_->may_have_notifications())
@@ -174,6 +177,7 @@ void Responder::end_request() {
   const bool reports_settings = report_settings();
   reply(Dependency::none).ready_for_query(session_->status());
   last_completion_.reset();
+  bytes_to_keep_ = 0;
   deferred_.set_awaits_client(awaits_client);
   deferred_.add(std::exchange(dependency_, Dependency::none), reports_settings);
 }
@@ -243,7 +247,7 @@ void Responder::end(sql::Failure reason) {
 void Responder::send_farewell() {
   if (is_amid_message_) return;
   (replies_.bytes().empty() ? confirm_deferred() : confirm()).reset();
-  transport_.note_failure(*farewell_);
+  transport_.note_farewell(*farewell_);
   reply(Dependency::none).report(Severity::fatal, *farewell_, settings_.client_encoding());
   transport_.send_replies().ignore();
 }
@@ -288,6 +292,9 @@ void Responder::row(std::span<const sql::Value> values) {
 void Responder::complete(const sql::Completion& completion) {
   const size_t begin = replies_.bytes().size();
   reply(completion.dependency).command_complete(completion);
+  if (dependency_ == Dependency::none && completion.verb == "SAVEPOINT" && deferred_.empty() &&
+      &session_->profiles().present() == &session_->profiles().answered())
+    bytes_to_keep_ = replies_.bytes().size();  // O2.
   last_completion_ = {begin, replies_.bytes().size()};
 }
 
@@ -308,7 +315,10 @@ void Responder::notice(sql::NoticeLevel level, const sql::SqlError& notice) {
   const std::string least = settings_.show("client_min_messages");
   if (!is_info && (least == "error" || (least == "warning" && !is_warning))) return;
   const Severity severity = is_info ? Severity::info : is_warning ? Severity::warning : Severity::notice;
-  reply(Dependency::log).report(severity, notice, settings_.client_encoding());
+  // A BEGIN within a block, or a ROLLBACK outside one, must not become refusable by its warning.
+  const bool is_about_block = !notice.raised_code && notice.state.code.starts_with("25");
+  reply(is_about_block ? Dependency::none : Dependency::log)
+      .report(severity, notice, settings_.client_encoding());
   if (is_full()) flush_or_throw();  // A function may raise any number.
 }
 
@@ -332,6 +342,7 @@ void Responder::begin_copy_in(size_t columns, bool binary) {
 void Responder::await_copy_data(io::Duration patience) {
   session_->activity().show_wait(sql::WaitEvent::client_read);
   const Status received = transport_.receive(io::after(patience));
+  has_received_ = true;
   session_->activity().show_wait(sql::WaitEvent::none);
   if (session_->activity().is_terminated()) throw session_->activity().termination_error();
   if (!received.ok() && !received.is(Code::timed_out)) end_and_throw(link_failure(received));

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <ranges>
 
 #include "base/memory_account.h"
 #include "pgwire/trunk/trunk.h"
@@ -15,6 +14,7 @@ namespace {
 constexpr size_t idle_buffer_bytes = 2 * KiB;
 // So that a session which sends much cannot hold up the short answers of others.
 constexpr size_t bytes_that_need_no_room = 1 * KiB;
+constexpr size_t most_bytes_beyond_room = 8 * KiB;
 constexpr io::Duration usual_time_of_a_login = std::chrono::milliseconds(200);
 constexpr io::Duration life_of_a_report = std::chrono::milliseconds(500);
 
@@ -37,7 +37,7 @@ Stream::Stream(std::shared_ptr<Trunk> trunk, StreamId id, uint64_t replied, uint
 
 Stream::~Stream() {
   CHECK(owner_ == nullptr);
-  outbox_.put(Closed{.stream = id_, .may_resume = is_detached_});
+  outbox_.put(Closed{.stream = id_, .may_resume = may_resume()});
   trunk_->forget(id_);
 }
 
@@ -45,9 +45,11 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
   while (!is_shut_down_) {
     const bool is_held = trunk_->is_draining() && owner_ != nullptr && owner_->is_between_transactions();
     if (input_taken_ < input_.size() && !is_held) {
+      if (split_ > read_) buffer = buffer.first(std::min<uint64_t>(buffer.size(), split_ - read_));
       const size_t count = input_.copy(buffer.data(), buffer.size(), input_taken_);
       input_taken_ += count;
       read_ += count;
+      work_end_.store(read_, std::memory_order_relaxed);
       if (input_taken_ == input_.size()) {
         empty_out(input_);
         input_taken_ = 0;
@@ -108,15 +110,12 @@ Status Stream::write(Bytes bytes, io::Deadline deadline) {
 bool Stream::try_write(Bytes& bytes) {
   while (may_write()) {
     if (bytes.empty()) return true;
+    if (outbox_.has_room()) bytes_beyond_room_ = 0;
     const bool is_short =
-        bytes.size() <= bytes_that_need_no_room && recent_.size() + bytes.size() <= most_recent_bytes;
+        bytes.size() <= bytes_that_need_no_room && bytes_beyond_room_ < most_bytes_beyond_room;
     if (replied_ >= reply_limit_ || !(is_short || outbox_.has_room())) return false;
     uint64_t count = std::min({bytes.size(), max_data_bytes, reply_limit_ - replied_});
-    for (const Checkpoint& checkpoint : checkpoints_ | std::views::reverse) {
-      if (checkpoint.replied > replied_ + count) continue;
-      count = checkpoint.replied - replied_;
-      break;
-    }
+    if (!checkpoints_.empty()) count = bytes_up_to_next_mark(count);
     send(bytes.substr(0, count));
     bytes.remove_prefix(count);
     if (!checkpoints_.empty()) send_due_checkpoints();
@@ -124,7 +123,20 @@ bool Stream::try_write(Bytes& bytes) {
   return false;
 }
 
+// The last checkpoint within so many bytes becomes a Mark, or an earlier one if their changes are large (ST4).
+uint64_t Stream::bytes_up_to_next_mark(uint64_t most_bytes) const {
+  uint64_t count = most_bytes;
+  size_t change_bytes = 0;
+  for (const Checkpoint& checkpoint : checkpoints_) {
+    if (checkpoint.replied > replied_ + most_bytes || change_bytes >= max_data_bytes) break;
+    count = checkpoint.replied - replied_;
+    change_bytes += checkpoint.changes.size();
+  }
+  return count;
+}
+
 void Stream::send(Bytes bytes) {
+  bytes_beyond_room_ += bytes.size();
   outbox_.put(Reply{.stream = id_, .bytes = bytes});
   batch_of_last_reply_ = outbox_.batch_number();
   replied_ += bytes.size();
@@ -151,7 +163,12 @@ void Stream::send_due_checkpoints() {
   for (auto later = std::next(checkpoints_.begin()); later != end; ++later) changes += later->changes;
   const bool is_with_reply = batch_of_last_reply_ == outbox_.batch_number();
   const std::string note = owner_->note_for(last.standing);
-  outbox_.put(Mark{.stream = id_, .answered = last.answered, .note = note, .changes = changes});
+  outbox_.put(Mark{.stream = id_,
+                   .answered = last.answered,
+                   .note = note,
+                   .changes = changes,
+                   .has_committed = last_commit.replied == replied_});
+  bytes_beyond_room_ += changes.size();
   if (!changes.empty()) owner_->on_changes_sent(is_with_reply ? replied_ : replied_ + 1);
   checkpoints_.erase(checkpoints_.begin(), end);
 }
@@ -202,6 +219,11 @@ void Stream::set_owner(Owner* owner) {
   trunk_->count_session(owner != nullptr);
 }
 
+std::optional<uint64_t> Stream::request_under_way() const {
+  const uint64_t begin = work_begin_.load(std::memory_order_relaxed);
+  return begin < work_end_.load(std::memory_order_relaxed) ? std::optional(begin) : std::nullopt;
+}
+
 void Stream::note_login(uint32_t backend_id, uint32_t secret) {
   outbox_.put(Admitted{.stream = id_, .backend_id = backend_id, .secret = secret});
 }
@@ -222,8 +244,9 @@ bool Stream::is_busy() const {
 
 // A gateway that is heard answers for its client, a little late.
 io::Silence Stream::probe_peer() {
-  if (const io::Duration length = outbox_.silence_of_gateway(); length >= silence_before_probes)
-    return {.length = length, .is_despite_probes = true};
+  const io::Duration length = outbox_.silence_of_gateway();
+  is_gateway_silent_ = length >= silence_before_probes;
+  if (length >= silence_before_probes) return {.length = length, .is_despite_probes = true};
   outbox_.put_probe({.stream = id_});
   const std::scoped_lock lock(latch_);
   const io::Duration age = io::now() - silence_reported_at_;
@@ -231,7 +254,10 @@ io::Silence Stream::probe_peer() {
   return {.length = silence_.length + age, .is_despite_probes = silence_.is_despite_probes};
 }
 
-void Stream::stop_probing() { outbox_.put_probe({.stream = id_, .stops = true}); }
+void Stream::stop_probing() {
+  is_gateway_silent_ = false;
+  outbox_.put_probe({.stream = id_, .stops = true});
+}
 
 void Stream::take(const Silence& silence) {
   const std::scoped_lock lock(latch_);
