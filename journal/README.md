@@ -245,3 +245,4 @@ For these, both sides were built, committed and measured on the main job. The lo
 - [The work that was set aside after 0.5.0](work-set-aside.md)
 - [Who hears that a transaction is lost](lost-transactions.md)
 - [Restarted keepers wait for the record (known-84)](waiting-for-the-record.md)
+- [Work begins only when it has the memory to end](admission-by-memory.md)

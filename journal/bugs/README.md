@@ -767,3 +767,15 @@ among the [known issues](../../docs/known-issues.md).
 |  | [One second of batches could be half a minute of a build](txn-a-second-of-batches.md) |
 |  | [A restored cluster gave out the id of a dropped tree again](txn-restored-cluster-reused-tree-ids.md) |
 |  | [Nodes that knew better were not heard, and stores ended themselves (log-1, log-2, ops-4)](witnesses-were-not-heard.md) |
+|  | [A refusal closed held cursors that it had nothing to do with, and leaves a refused unlock in effect](clients-refusal-closed-held-cursors.md) |
+|  | [Admitted clients got "out of memory" for a payment, and the memory did not come back](crowds-without-memory.md) |
+|  | [A gateway that stopped closed a pipeline's open transaction without its 5 s](drain-closed-a-flushed-transaction.md) |
+|  | [After 512 starts of gateways within ten minutes, no new gateway served anybody](gateways-ran-out-of-outcomes.md) |
+|  | [A keeper stopped when the sync of a directory found the disk full](log-sync-on-a-full-disk.md) |
+|  | [Each user that had ever logged in kept 13 KiB](memory-of-users-that-had-gone.md) |
+|  | [Clients could end a gateway whose limit was raised](no-mapping-for-a-stack.md) |
+|  | [A transaction that was open without BEGIN queued behind its own waiters](open-transaction-queued-again.md) |
+|  | [A storage node stopped with "Invalid argument" on large sectors](sectors-above-4-kib.md) |
+|  | [A standby crashed when its readers met rows that were changing](standby-dropped-a-pinned-slice.md) |
+|  | [A switchover failed short transactions that were chained, or that waited for a second connection](switchover-failed-short-transactions.md) |
+|  | [Without a storage majority, requests in flight each waited 3.9 s in turn](txn-requests-in-flight-waited-in-turn.md) |

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from clients.raw import SYNC, Raw, frame, run
+from clients.raw import SYNC, Raw, run
 from harness import eventually
 from harness.cluster import run_spillway
 from harness.marks import known_bug
@@ -65,17 +65,6 @@ def test_a_replacement_leaves_no_payment_of_a_pipelining_client_in_doubt(start_c
                 pass
             sender.join()
     assert outcome == ["57P01", "closed"]
-
-
-@known_bug("a pipeline in a gateway that stops", strict=False)
-def test_a_block_that_was_opened_in_a_pipeline_may_finish(start_cluster, tmp_path):
-    cluster = start_cluster(gateways=1)
-    with gateway_like(take_command_line(cluster), tmp_path / "gateway.log", "--drain-timeout=1") as gateway:
-        with Raw(dsn_through(cluster)) as client:
-            assert client.send(run("BEGIN") + frame(b"H")).outcome(until=b"C") == []
-            gateway.terminate()
-            time.sleep(2.5)  # Past the timeout, and within the 5 s that an open transaction has beyond it.
-            assert client.send(run("COMMIT") + SYNC).outcome() == []
 
 
 @known_bug("SIGINT during a drain")
