@@ -14,7 +14,7 @@ With 24 clients of DBD::Pg, each of four failovers lost payments that had been r
 | Repeat the error for every statement until ROLLBACK | Not built. It does not help, since DBD::Pg sends that ROLLBACK by itself as soon as it sees the status `E` |
 | Let housekeeping succeed, and keep the error for work or the commit | Chosen. `TransactionLoss` owns it, for failovers, refused replies, a full log and `queue_timeout` alike. Before, each had a mechanism of its own |
 
-A statement's kind is judged by its first word (`statement_kind.h`), because a refusal may come before it is parsed, and a skipped one never is. That happens only while a loss, a refusal or a cancel request is pending, so a payment pays a few tests of flags.
+A statement's kind is judged by its first word (`statement_kind.h`), because a refusal may come before it is parsed, and a skipped one never is. A prepared payment is judged so only while a loss, a refusal or a cancel request is pending.
 
 ## What the first version missed
 
@@ -52,4 +52,5 @@ So a client has half a second to send work. A transaction that has only read has
 ## A BEGIN that does not run
 
 Sparing BEGIN in each check had been tried twice, and each time another step or another cause was found. `SkippedMessages` looks at the outcome instead: if the messages that did not run would have left a block open, it opens a failed one.
-That differs from PostgreSQL for `SELECT slow(); BEGIN` under a timeout, which ends in a failed block here. It does not follow AND CHAIN: a COMMIT AND CHAIN that fails leaves no block, as in PostgreSQL.
+That differs from PostgreSQL for `SELECT slow(); BEGIN` under a timeout, which ends in a failed block here.
+The first version forgot that AND CHAIN is a BEGIN too. A COMMIT AND CHAIN that such a failure stops leaves a failed block, with its modes.

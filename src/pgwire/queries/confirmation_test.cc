@@ -464,7 +464,7 @@ TEST(Confirmation, ACommitFailsAloudIfARefusalHasTakenItsSavepoints) {
   for (const std::string_view step :
        {"SELECT 1", "SELECT 1 / 0", "RELEASE s; TABLE t", "ROLLBACK TO s; TABLE t"}) {
     for (const auto& [end, reply] : {std::pair{"COMMIT", "E(ERROR 53000) Z(I)"},
-                                     {"COMMIT AND CHAIN", "E(ERROR 53000) Z(I)"},
+                                     {"COMMIT AND CHAIN", "E(ERROR 53000) Z(E)"},
                                      {"ROLLBACK", "C(ROLLBACK) Z(I)"}}) {
       with_table([&](TestServer& server, TestClient& client) {
         client.query("BEGIN; UPDATE t SET n = 1; SAVEPOINT s");
@@ -472,6 +472,7 @@ TEST(Confirmation, ACommitFailsAloudIfARefusalHasTakenItsSavepoints) {
         client.query("ROLLBACK TO s");
         client.send(run_message(end) + frame('S'));
         EXPECT_EQ(client.replies(), std::string("1 2 ") + reply) << step;
+        client.query("ROLLBACK");
         EXPECT_EQ(client.query("BEGIN; SELECT n FROM t; SAVEPOINT s; SELECT 1 / 0"),
                   "C(BEGIN) T D(0) C(SELECT 1) C(SAVEPOINT) E(ERROR 22012) Z(E)");
         EXPECT_EQ(client.query("COMMIT"), "C(ROLLBACK) Z(I)");

@@ -272,6 +272,24 @@ TEST(LostTransactions, WhereverTheBytesAreCutARefusalTakesNoBeginAway) {
   }
 }
 
+TEST(LostTransactions, NorTheBlockThatACommitWouldHaveChained) {
+  for (const bool is_log_full : {false, true}) {
+    with_table([&](Scene& scene) {
+      ask(scene.client, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t VALUES (1)");
+      const auto tail = [&] { return &scene.server.database.storage().tail(); };
+      is_log_full ? tail()->set_space_limit({.refuse_from = no_lsn, .cause = "full"})
+                  : scene.gateway.fail_over();
+      EXPECT_EQ(ask(scene.client, "COMMIT AND CHAIN"),
+                is_log_full ? "E(ERROR 53000) Z(E)" : "E(ERROR 40001) Z(E)");
+      tail()->set_space_limit({});
+      EXPECT_EQ(ask(scene.client, insert), "E(ERROR 25P02) Z(E)");
+      EXPECT_EQ(ask(scene.client, "ROLLBACK AND CHAIN; SHOW transaction_isolation"),
+                "C(ROLLBACK) T D(serializable) C(SHOW) Z(T)");
+      EXPECT_FALSE(scene.has_rows());
+    });
+  }
+}
+
 TEST(LostTransactions, ASkippedRequestThatWouldHaveEndedItsBlockLeavesNone) {
   with_table([](Scene& scene) {
     ask(scene.direct, "SET statement_timeout = 10");

@@ -159,9 +159,9 @@ void TransactionBlock::fail(SqlError& error) {
   fail();
 }
 
-void TransactionBlock::open_failed() {
+void TransactionBlock::open_failed(const TransactionOptions& modes) {
   CHECK(!is_open());
-  options_ = first_options_ = settings_.transaction_options();
+  options_ = first_options_ = modes;
   state_ = State::failed;
 }
 

@@ -153,8 +153,8 @@ class TransactionBlock {
   void fail();
   // The same for an error that is about to be sent, which this may replace. A refusal loses the transaction.
   void fail(SqlError& error);
-  // In place of a BEGIN that did not run.
-  void open_failed();
+  // In place of a BEGIN or an AND CHAIN that did not run.
+  void open_failed(const TransactionOptions& modes);
   // Undoes all of it, savepoints included, and leaves the telling for later (transaction_loss.h).
   void lose(const SqlError& cause);
   // The same for one that was open in a session which is gone. ROLLBACK AND CHAIN goes on with its modes.

@@ -24,10 +24,12 @@ bool MemoryWaiver::is_for(SessionState& session, std::string_view text) {
   static constexpr auto verbs = std::to_array<std::string_view>(
       {"abort", "begin", "close", "commit", "deallocate", "discard", "end", "rollback", "start"});
   if (text.size() > Statement::max_waived_text_bytes) return false;
+  const StatementKind kind = kind_of_statement(text);
+  if (kind == StatementKind::work) return false;
   const auto unchecked = io::InterruptScope::uninterruptible();  // Its check is what may have to be waived.
   const Token first = Lexer(text).next();
   return std::ranges::any_of(verbs, [&](std::string_view verb) { return first.is(verb); }) ||
-         (kind_of_statement(text) == StatementKind::housekeeping && is_within_allowance(session));
+         (kind == StatementKind::housekeeping && is_within_allowance(session));
 }
 
 }  // namespace spillway::sql

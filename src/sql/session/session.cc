@@ -367,7 +367,7 @@ void Session::fail_with(SqlError& error) { state_->block.fail(error); }
 bool Session::open_failed_block() {
   if (state_->block.is_explicit()) return false;
   state_->block.rollback();
-  state_->block.open_failed();
+  state_->block.open_failed(state_->settings.transaction_options());
   return true;
 }
 

@@ -41,7 +41,7 @@ class EndTransaction final : public Command {
 
     const TransactionOptions options = session.block.options_to_chain(commits_);
     const std::string deferrable = session.settings.show("transaction_deferrable");
-    const Completion completion = end(session);
+    const Completion completion = end_before_chain(session, options);
     // From here on an error would be taken for that of the commit. The next statement notices what has come.
     const auto finish = io::InterruptScope::uninterruptible();
     const auto refusal = MemoryRefusal::forbidden();
@@ -58,6 +58,14 @@ class EndTransaction final : public Command {
   static std::string_view name_of(Isolation isolation) {
     if (isolation == Isolation::serializable) return "serializable";
     return isolation == Isolation::snapshot ? "repeatable read" : "read committed";
+  }
+
+  // The statements of the next transaction may be on their way, and must not each commit alone (R21).
+  Completion end_before_chain(SessionState& session, const TransactionOptions& modes) const try {
+    return end(session);
+  } catch (const SqlError& error) {
+    if (is_imposed(error) && !session.block.is_open()) session.block.open_failed(modes);
+    throw;
   }
 
   Completion end(SessionState& session) const {
