@@ -15,6 +15,7 @@
 #include "io/channel/channel_server.h"
 #include "io/one_time_flag.h"
 #include "io/tasks/signal.h"
+#include "log/testifier.h"
 #include "pgwire/server.h"
 #include "sql/activity/monitor.h"
 #include "txn/api/database_parts.h"
@@ -67,6 +68,13 @@ class DatabaseRole final : public Role {
                  watcher_, bookmark_, *callers_, std::move(read_port)),
         fitness_(environment, node.cluster, election_, standby_.placement()),
         guard_(environment, node.self, node.cluster, settings.simulated_processor_share),
+        testifier_(environment, node.cluster,
+                   {.keepers = [this] { return election_.storage_nodes(); },
+                    .testimony =
+                        [this] {
+                          return log::signed_testimony(watcher_.recollection(), node_.cluster,
+                                                       environment_.credentials().keyring);
+                        }}),
         tasks_(environment) {
     control_->serve_on(io::worker_index(), io::Service::control, [this](io::Channel& channel) {
       serve_request(environment_, channel,
@@ -97,11 +105,12 @@ class DatabaseRole final : public Role {
     if (primary_ && status.trouble.empty()) status.trouble = clients_->trouble();
     if (!primary_ && status.trouble.empty() && callers_->are_stranded())
       status.trouble = "turns away clients that do not reach the primary";
-    // Lost packets also look like late keepers, or slow storage.
-    if (std::string trouble = guard_.trouble(); !trouble.empty())
+    // A crawl or lost packets may explain the rest, but may as well come on top of what needs the operator.
+    for (const std::string& trouble : {guard_.crawl(), guard_.trouble()}) {
+      if (trouble.empty()) continue;
       status.trouble =
           status.trouble.empty() ? trouble : fmt::format("{}. It also {}", status.trouble, trouble);
-    if (std::string crawl = guard_.crawl(); !crawl.empty()) status.trouble = std::move(crawl);
+    }
     status.handover = guard_.last_handover();
     status.recollection = watcher_.recollection();
     status.removed_nodes = watcher_.roster().removed_names();
@@ -448,6 +457,7 @@ class DatabaseRole final : public Role {
   uint64_t logins_ = 0;
   io::Instant last_login_;
   HandoverGuard guard_;
+  log::Testifier testifier_;
   io::TaskGroup tasks_;
 };
 

@@ -4,6 +4,7 @@
 //   ST2. A checkpoint leaves as a Mark directly behind the reply that ends at its offset, or not at all.
 //   ST3. Once it is detached, nothing more reaches the client and no more is read, so that whoever resumes the
 //        session finds it as the last Mark and the outcome of its last commit say.
+//   ST4. While the outbox is full, it adds a few short replies and one Mark with large changes at most.
 #pragma once
 
 #include <atomic>
@@ -33,7 +34,13 @@ struct Checkpoint {
   std::string changes;
 };
 
-class Stream final : public io::Socket {
+// A commit by an Execute, whose request goes on.
+struct LastCommit {
+  uint64_t replied = UINT64_MAX;  // The end of its completion.
+  bool chains = false;
+};
+
+class Stream final : public GatewaySocket {
  public:
   // What its session wants to know.
   class Owner {
@@ -64,6 +71,7 @@ class Stream final : public io::Socket {
   io::Silence probe_peer() override;
   void stop_probing() override;
   io::Address peer() const override { return origin.address; }
+  std::optional<uint64_t> request_under_way() const override;
 
   // ---- For its session
 
@@ -76,6 +84,10 @@ class Stream final : public io::Socket {
   void resume_from(uint64_t offset);
 
   uint64_t read_offset() const { return read_; }
+  // No read goes across that offset.
+  void split_reads_at(uint64_t offset) { split_ = offset; }
+  // What the client has sent before that offset is done with.
+  void note_start_of_work(uint64_t offset) { work_begin_.store(offset, std::memory_order_relaxed); }
   uint64_t reply_offset() const { return replied_; }
   bool is_writing() const { return is_writing_; }
   uint64_t acknowledged() const { return acknowledged_; }
@@ -87,7 +99,11 @@ class Stream final : public io::Socket {
   std::string drop_checkpoints();
 
   void detach();
+  bool has_client_closed() const { return has_client_closed_; }
   bool is_detached() const { return is_detached_; }
+  // Whether its gateway may bring the session back. One that was hung up on for the gateway's silence goes on as if
+  // the trunk had broken, since its client lives.
+  bool may_resume() const { return is_detached_ || (is_shut_down_ && is_gateway_silent_); }
 
   // ---- For its trunk
 
@@ -100,12 +116,14 @@ class Stream final : public io::Socket {
   bool is_busy() const;
 
   Origin origin;  // It is set before the stream is shown to any other thread.
+  LastCommit last_commit;
 
  private:
   static constexpr size_t widest_window_bytes = 256 * KiB;
   static constexpr size_t most_recent_bytes = 8 * KiB;
 
   bool may_write() const { return !is_shut_down_ && !has_client_stopped_reading_; }
+  uint64_t bytes_up_to_next_mark(uint64_t most_bytes) const;
   void send(Bytes bytes);
   void send_due_checkpoints();
   void give_credit();
@@ -124,6 +142,9 @@ class Stream final : public io::Socket {
   uint64_t request_limit_ = first_request_limit;
   size_t window_bytes_ = first_request_limit;
   MemoryReservation wider_window_;
+  std::atomic<uint64_t> work_begin_ = 0;
+  std::atomic<uint64_t> work_end_ = 0;
+  uint64_t split_ = 0;
   bool is_reading_ = false;
   io::Wakeup readable_;
 
@@ -131,6 +152,7 @@ class Stream final : public io::Socket {
   uint64_t reply_limit_;
   uint64_t acknowledged_;
   uint64_t batch_of_last_reply_ = UINT64_MAX;
+  size_t bytes_beyond_room_ = 0;  // Put into the outbox since that was last seen to have room.
   std::string recent_;
   std::vector<Checkpoint> checkpoints_;
   bool is_writing_ = false;
@@ -141,6 +163,7 @@ class Stream final : public io::Socket {
   std::atomic<bool> has_client_closed_ = false;
   std::atomic<bool> is_shut_down_ = false;
   std::atomic<bool> has_stopped_reading_ = false;
+  std::atomic<bool> is_gateway_silent_ = false;  // At the last probe.
 
   Latch latch_;  // For these two.
   io::Silence silence_;

@@ -5,8 +5,11 @@
 #include <memory>
 
 #include "log/protocol/lineage.h"
+#include "pgwire/trunk/definition_pool.h"
+#include "pgwire/trunk/stop_store.h"
 #include "pgwire/trunk/ticket.h"
 #include "pgwire/wire/replies.h"
+#include "sql/activity/registry.h"
 #include "sql/session/engine.h"
 #include "txn/outcomes/outcomes.h"
 
@@ -38,7 +41,10 @@ struct Term {
   const Signer& signer;
   const Handlers handlers;
   const log::Lineage lineage;
+  sql::ActivityRegistry& sessions;
+  DefinitionPool definitions;
   txn::Outcomes outcomes;
+  StopStore stop_store;
 };
 
 }  // namespace spillway::pgwire::trunk
