@@ -26,6 +26,13 @@ A statement's kind is judged by its first word (`statement_kind.h`), because a r
 
 The first version also let COMMIT answer ROLLBACK once a statement had had the refusal, as in any failed block. A second independent test showed that PDO hides the error of a SELECT of its own, and takes that tag for success. No list of statements can be complete, so COMMIT always fails.
 
+A tester who was given the merged change found four more (break-1 to break-4). Three were new with it:
+
+- After a failed Parse, the failed block of a skipped BEGIN counted as a transaction that had only prepared. A second of silence ended it, and a skipped COMMIT then failed a check and stopped the primary.
+- Since COMMIT always fails, the COMMIT AND CHAIN of a refused block chained nothing, and split the next transaction.
+- CLOSE did nothing in a lost transaction, although held cursors had just begun to outlast a refusal.
+- A Describe of housekeeping still waited for the log.
+
 ## Housekeeping behind a request that may yet be refused
 
 A SET that runs while an earlier read waits for the log is undone if that read is refused, since the session goes back to one earlier profile.

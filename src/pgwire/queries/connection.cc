@@ -242,8 +242,9 @@ bool Connection::waits_for_earlier_answers(const Message& message) const {
   if (session_.is_in_transaction()) return false;
   const Bytes after_name =
       message.body.substr(std::min(message.body.find('\0'), message.body.size() - 1) + 1);
-  if (message.type == 'B') {
-    const auto* statement = prepared_.statement(after_name.substr(0, after_name.find('\0')));
+  if (message.type == 'B' || (message.type == 'D' && message.body.starts_with('S'))) {
+    const Bytes name = message.type == 'B' ? after_name : message.body.substr(1);
+    const auto* statement = prepared_.statement(name.substr(0, name.find('\0')));
     return statement != nullptr && waits_for_earlier_answers(**statement);
   }
   if (message.type != 'P' && message.type != 'Q') return false;

@@ -159,7 +159,10 @@ sql::Failure ExtendedQuery::describe_statement(std::string_view name) {
   if ((*statement)->columns() && session_.status() == sql::TransactionStatus::failed)
     return failure(sqlstate::in_failed_sql_transaction,
                    "current transaction is aborted, commands ignored until end of transaction block");
-  responder_.reply(Dependency::log).parameter_description((*statement)->plan().declared_parameter_types());
+  // The types of parameters come from the schema.
+  const Dependency dependency =
+      (*statement)->parameter_types().empty() ? dependency_of_planning(**statement) : Dependency::log;
+  responder_.reply(dependency).parameter_description((*statement)->plan().declared_parameter_types());
   responder_.describe_rows((*statement)->columns(), {});
   return nullptr;
 }

@@ -290,6 +290,44 @@ TEST(LostTransactions, NorTheBlockThatACommitWouldHaveChained) {
   }
 }
 
+TEST(LostTransactions, TheBlockOfASkippedBeginOutlastsSilenceAndItsCommitFails) {
+  for (const bool syncs_first : {false, true}) {
+    with_table([&](Scene& scene) {
+      scene.begin_outage();
+      scene.direct.send(parse_message("", "TABLE t") + flush_message + run_message("BEGIN"));
+      EXPECT_EQ(answer_to(scene.direct, syncs_first ? sync_message : ""),
+                syncs_first ? "E(ERROR 53000) Z(E)" : "E(ERROR 53000) silence");
+      scene.end_outage();
+      ASSERT_OK(io::sleep_for(2s));
+      EXPECT_EQ(answer_to(scene.direct, run_message("COMMIT") + sync_message),
+                syncs_first ? "1 2 E(ERROR 53000) Z(I)" : "Z(I)");
+    });
+  }
+}
+
+TEST(LostTransactions, HousekeepingMayBeDescribedInAnOutage) {
+  with_table([](Scene& scene) {
+    const std::string use = frame('D', std::string("Ss") + '\0') + bind_message("", "s") + execute_message();
+    scene.begin_outage();
+    EXPECT_THAT(answer_to(scene.direct, parse_message("s", "RESET ALL") + use + sync_message),
+                EndsWith("C(RESET) Z(I)"));
+    EXPECT_EQ(answer_to(scene.direct, query_message("SELECT 1") + use + sync_message), "E(ERROR 53000) Z(I)");
+    EXPECT_THAT(scene.direct.replies(), EndsWith("C(RESET) Z(I)"));
+  });
+}
+
+TEST(LostTransactions, ACloseInOneClosesAHeldCursor) {
+  with_table([](Scene& scene) {
+    ask(scene.direct, "DECLARE report CURSOR WITH HOLD FOR SELECT 1");
+    scene.begin_outage();
+    ask(scene.direct, "BEGIN; SAVEPOINT s; TABLE t");
+    scene.end_outage();
+    EXPECT_EQ(ask(scene.direct, "ROLLBACK TO s"), "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(ask(scene.direct, "CLOSE report; ROLLBACK; FETCH report"),
+              "C(CLOSE CURSOR) C(ROLLBACK) E(ERROR 34000) Z(I)");
+  });
+}
+
 TEST(LostTransactions, ASkippedRequestThatWouldHaveEndedItsBlockLeavesNone) {
   with_table([](Scene& scene) {
     ask(scene.direct, "SET statement_timeout = 10");

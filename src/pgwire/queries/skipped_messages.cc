@@ -24,10 +24,9 @@ std::optional<bool> effect_of_prepared(std::string_view text) {
 }  // namespace
 
 SkippedMessages::SkippedMessages(sql::Session& session, Prepared& prepared, const sql::SqlError* failure)
-    : session_(session),
-      prepared_(prepared),
-      keeps_parses_(failure != nullptr &&
-                    (sql::refuses_transaction(*failure) || sql::is_of_lost_session(*failure))) {
+    : session_(session), prepared_(prepared) {
+  if (failure != nullptr && (sql::refuses_transaction(*failure) || sql::is_of_lost_session(*failure)))
+    loss_ = std::make_unique<sql::SqlError>(*failure);
   prepared.for_each_unsettled([&](std::string_view name, const sql::Statement& statement) {
     remember(statements_, name, effect_of_prepared(statement.text()), std::nullopt);
   });
@@ -38,7 +37,7 @@ void SkippedMessages::note(const Message& message) {
   const std::string_view name = take_name(body);
   switch (message.type) {
     case 'P':
-      if (keeps_parses_) prepared_.keep_skipped_parse(name, message.body);  // SM2.
+      if (loss_) prepared_.keep_skipped_parse(name, message.body);  // SM2.
       return remember(statements_, name, effect_of_prepared(take_name(body)), effect_of_statement(name));
     case 'B':
       return remember(portals_, name, effect_of_statement(take_name(body)), effect_of_portal(name));
@@ -84,7 +83,9 @@ void SkippedMessages::remember(Effects& effects, std::string_view name, Effect e
 // The block is opened at once, so that a gateway which resumes the session in between finds it too.
 void SkippedMessages::apply(Effect effect) {
   if (has_lost_track_ || effect == true) {
-    has_opened_block_ |= session_.open_failed_block();
+    if (!session_.open_failed_block()) return;
+    has_opened_block_ = true;
+    if (loss_) session_.fail_with(*loss_);  // So that its COMMIT fails too (TL3).
   } else if (effect == false && std::exchange(has_opened_block_, false)) {
     session_.end_failed_block();
   }

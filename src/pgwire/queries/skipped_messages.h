@@ -35,7 +35,7 @@ class SkippedMessages {
 
   sql::Session& session_;
   Prepared& prepared_;
-  const bool keeps_parses_;
+  sql::Failure loss_;  // Null unless the failure is one that loses a transaction.
   Effects statements_;
   Effects portals_;
   bool has_opened_block_ = false;

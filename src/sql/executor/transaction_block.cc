@@ -154,7 +154,7 @@ void TransactionBlock::undo_all_and_stay() {
 }
 
 void TransactionBlock::fail(SqlError& error) {
-  if (!loss_ && refuses_transaction(error)) lose(error);
+  if (!loss_ && (refuses_transaction(error) || is_of_lost_session(error))) lose(error);
   if (loss_) loss_->tell(error, error_may_be_hidden_);
   fail();
 }

@@ -366,6 +366,7 @@ void Session::fail_with(SqlError& error) { state_->block.fail(error); }
 
 bool Session::open_failed_block() {
   if (state_->block.is_explicit()) return false;
+  has_only_prepared_ = false;  // Or a second of silence would end the block.
   state_->block.rollback();
   state_->block.open_failed(state_->settings.transaction_options());
   return true;
@@ -381,7 +382,7 @@ bool Session::has_lost_implicit_effects() const {
 }
 
 void Session::end_preparation() {
-  CHECK(has_only_prepared());
+  CHECK(has_only_prepared() && !state_->block.is_explicit());
   state_->block.rollback();
   state_->reset_timer();
 }

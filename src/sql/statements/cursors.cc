@@ -113,7 +113,9 @@ std::unique_ptr<Command> plan_close(const ast::CloseStmt& statement) {
   return make_action(
       "CLOSE CURSOR",
       [name](Execution& execution) {
-        if (execution.session().block.is_lost()) return;  // The cursor went with it.
+        // Only a held cursor outlasts its lost transaction.
+        if (execution.session().block.is_lost() && execution.session().cursors.columns_of(name) == nullptr)
+          return;
         reject_portal(execution.session(), name);
         execution.session().cursors.close(name);
       },
