@@ -272,6 +272,62 @@ TEST(LostTransactions, WhereverTheBytesAreCutARefusalTakesNoBeginAway) {
   }
 }
 
+TEST(LostTransactions, NorTheBlockThatACommitWouldHaveChained) {
+  for (const bool is_log_full : {false, true}) {
+    with_table([&](Scene& scene) {
+      ask(scene.client, "BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO t VALUES (1)");
+      const auto tail = [&] { return &scene.server.database.storage().tail(); };
+      is_log_full ? tail()->set_space_limit({.refuse_from = no_lsn, .cause = "full"})
+                  : scene.gateway.fail_over();
+      EXPECT_EQ(ask(scene.client, "COMMIT AND CHAIN"),
+                is_log_full ? "E(ERROR 53000) Z(E)" : "E(ERROR 40001) Z(E)");
+      tail()->set_space_limit({});
+      EXPECT_EQ(ask(scene.client, insert), "E(ERROR 25P02) Z(E)");
+      EXPECT_EQ(ask(scene.client, "ROLLBACK AND CHAIN; SHOW transaction_isolation"),
+                "C(ROLLBACK) T D(serializable) C(SHOW) Z(T)");
+      EXPECT_FALSE(scene.has_rows());
+    });
+  }
+}
+
+TEST(LostTransactions, TheBlockOfASkippedBeginOutlastsSilenceAndItsCommitFails) {
+  for (const bool syncs_first : {false, true}) {
+    with_table([&](Scene& scene) {
+      scene.begin_outage();
+      scene.direct.send(parse_message("", "TABLE t") + flush_message + run_message("BEGIN"));
+      EXPECT_EQ(answer_to(scene.direct, syncs_first ? sync_message : ""),
+                syncs_first ? "E(ERROR 53000) Z(E)" : "E(ERROR 53000) silence");
+      scene.end_outage();
+      ASSERT_OK(io::sleep_for(2s));
+      EXPECT_EQ(answer_to(scene.direct, run_message("COMMIT") + sync_message),
+                syncs_first ? "1 2 E(ERROR 53000) Z(I)" : "Z(I)");
+    });
+  }
+}
+
+TEST(LostTransactions, HousekeepingMayBeDescribedInAnOutage) {
+  with_table([](Scene& scene) {
+    const std::string use = frame('D', std::string("Ss") + '\0') + bind_message("", "s") + execute_message();
+    scene.begin_outage();
+    EXPECT_THAT(answer_to(scene.direct, parse_message("s", "RESET ALL") + use + sync_message),
+                EndsWith("C(RESET) Z(I)"));
+    EXPECT_EQ(answer_to(scene.direct, query_message("SELECT 1") + use + sync_message), "E(ERROR 53000) Z(I)");
+    EXPECT_THAT(scene.direct.replies(), EndsWith("C(RESET) Z(I)"));
+  });
+}
+
+TEST(LostTransactions, ACloseInOneClosesAHeldCursor) {
+  with_table([](Scene& scene) {
+    ask(scene.direct, "DECLARE report CURSOR WITH HOLD FOR SELECT 1");
+    scene.begin_outage();
+    ask(scene.direct, "BEGIN; SAVEPOINT s; TABLE t");
+    scene.end_outage();
+    EXPECT_EQ(ask(scene.direct, "ROLLBACK TO s"), "E(ERROR 53000) Z(E)");
+    EXPECT_EQ(ask(scene.direct, "CLOSE report; ROLLBACK; FETCH report"),
+              "C(CLOSE CURSOR) C(ROLLBACK) E(ERROR 34000) Z(I)");
+  });
+}
+
 TEST(LostTransactions, ASkippedRequestThatWouldHaveEndedItsBlockLeavesNone) {
   with_table([](Scene& scene) {
     ask(scene.direct, "SET statement_timeout = 10");

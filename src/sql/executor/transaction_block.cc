@@ -154,14 +154,14 @@ void TransactionBlock::undo_all_and_stay() {
 }
 
 void TransactionBlock::fail(SqlError& error) {
-  if (!loss_ && refuses_transaction(error)) lose(error);
+  if (!loss_ && (refuses_transaction(error) || is_of_lost_session(error))) lose(error);
   if (loss_) loss_->tell(error, error_may_be_hidden_);
   fail();
 }
 
-void TransactionBlock::open_failed() {
+void TransactionBlock::open_failed(const TransactionOptions& modes) {
   CHECK(!is_open());
-  options_ = first_options_ = settings_.transaction_options();
+  options_ = first_options_ = modes;
   state_ = State::failed;
 }
 
