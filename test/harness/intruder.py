@@ -19,7 +19,7 @@ from dissononce.dh.x25519.private import PrivateKey
 from dissononce.dh.x25519.public import PublicKey
 from dissononce.extras.meta.protocol.factory import NoiseProtocolFactory
 
-CHANNEL_VERSION = 7
+CHANNEL_VERSION = 8
 ROLES = ["database", "storage", "memory", "administrator", "backup", "gateway"]
 SERVICES = {"log": 1, "pages": 2, "memory": 3, "control": 4, "log_peer": 5, "page_peer": 6, "fleet": 7,
             "transfer_from_store": 8, "transfer_from_memory": 9,
