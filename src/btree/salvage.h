@@ -19,6 +19,11 @@ struct KeyInterval {
   std::string upper;  // Empty if there is no bound.
 
   page::KeySpan span() const { return {lower, upper}; }
+  // So that it has those keys too, and all in between.
+  void widen_to(page::KeySpan keys) {
+    if (keys.lower < lower) lower = keys.lower;
+    if (!upper.empty() && keys.is_below_upper(upper)) upper = keys.upper;
+  }
 };
 
 using TakeEntries = absl::FunctionRef<Status(std::span<const page::Entry>)>;

@@ -1,6 +1,5 @@
 #include "btree/unproven_leaves.h"
 
-#include <algorithm>
 #include <memory>
 
 #include "btree/access/node.h"
@@ -54,9 +53,9 @@ Status erase_outlined(Workshop& workshop, PageSet& pages, io::Deadline deadline)
 
 }  // namespace
 
-Result<std::vector<KeyInterval>> find_unproven_leaves(Workshop& workshop, TreeName tree,
+Result<std::vector<page::Doubt>> find_unproven_leaves(Workshop& workshop, TreeName tree,
                                                       io::Deadline deadline) {
-  std::vector<KeyInterval> found;
+  std::vector<page::Doubt> found;
   if (tree.root == lost_root) return found;
   PageSet suspects;
   Status listed = list_leaves(workshop, tree.root, suspects, deadline);
@@ -72,11 +71,38 @@ Result<std::vector<KeyInterval>> find_unproven_leaves(Workshop& workshop, TreeNa
     const Status read = read_stored_page(workshop, id, *page, deadline);
     if (read.is(Code::not_found)) continue;
     RETURN_IF_ERROR(read);
-    if (page->has_failed_a_proof() && page->is_leaf() && tree.is_borne_by(*page))
-      found.push_back({std::string(page->fences().lower), std::string(page->fences().upper)});
+    if (!page->is_quarantined()) continue;
+    const Lsn version = page->lsn();
+    // After a format that did not apply, only a cache knows whose leaf it is.
+    if (!tree.is_borne_by(*page)) RETURN_IF_ERROR(read_best_copy(workshop, id, *page, deadline));
+    if (!page->is_leaf() || !tree.is_borne_by(*page)) continue;
+    const auto [lower, upper] = page->fences();
+    found.push_back({id, version, tree.root, tree.generation, std::string(lower), std::string(upper)});
   }
-  std::ranges::sort(found, {}, &KeyInterval::lower);
   return found;
+}
+
+Status restate_skipped_updates(Workshop& workshop, PageId leaf, io::Deadline deadline) {
+  const auto stored = std::make_unique<page::Page>();
+  const Status read = read_stored_page(workshop, leaf, *stored, deadline);
+  if (!read.is(Code::not_found)) RETURN_IF_ERROR(read);
+  if (!read.ok() || !stored->lacks_an_update() || !stored->is_leaf()) return {};
+
+  PageGroup group = workshop.new_group(deadline);
+  RETURN_IF_ERROR(group.reserve_frames(1));
+  RETURN_IF_ERROR(group.pin(leaf));
+  RETURN_IF_ERROR(group.reserve_log(page::max_record_bytes));
+  group.latch();
+  const page::Page& cached = group[leaf];
+  if (!cached.is_leaf() || !TreeName{stored->root(), stored->generation()}.is_borne_by(cached)) return {};
+  for (size_t index = 0; index < cached.size(); ++index) {
+    const auto [key, value] = cached.entry(index);
+    if (stored->find(key) == value) continue;
+    if (group.redo().is_empty()) group.redo().begin_change(cached);
+    group.redo().restate(key, value);
+  }
+  if (!group.redo().is_empty()) group.commit();
+  return {};
 }
 
 }  // namespace spillway::btree

@@ -133,6 +133,10 @@ void GroupBuilder::replace(Bytes key, Bytes old_value, Bytes new_value) {
   write_edit({EditKind::patch, key, 0, old_value, new_value, proof_of(new_value)}, bytes_);
 }
 
+void GroupBuilder::restate(Bytes key, Bytes value) {
+  write_edit({EditKind::patch, key, 0, value, value, proof_of(value)}, bytes_);
+}
+
 void GroupBuilder::mark_reuse(Bytes key) { write_edit({EditKind::patch, key}, bytes_); }
 
 void GroupBuilder::truncate(const Page& page, Bytes new_upper_fence) {

@@ -33,7 +33,9 @@ class GroupBuilder {
   static size_t most_bytes_of_update(Bytes key, Bytes old_value, Bytes new_value);
   // Logs both values whole, unless they are equal. So a store can take the new one whatever it holds.
   void replace(Bytes key, Bytes old_value, Bytes new_value);
-  // Before either of the two, for the same key. See Edit::marks_reuse().
+  // Logs a value whole that does not change, for a store that has another (G11 in page.h).
+  void restate(Bytes key, Bytes value);
+  // Before update() or replace(), for the same key. See Edit::marks_reuse().
   void mark_reuse(Bytes key);
 
   void truncate(const Page& page, Bytes new_upper_fence);

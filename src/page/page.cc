@@ -8,7 +8,7 @@
 //   lsn                                             8       Its version: the LSN of the last record that
 //                                                           changed it
 //   generation                                      8       With root, the name of its tree
-//   kind, has_failed_a_proof, is_slice,
+//   kind, lacks_an_update, is_slice,
 //   is_quarantined, format_version                  1       2, 1, 1, 1 and 3 bits. The kind is free, B+tree
 //                                                           node or allocator page. A quarantined page lacks
 //                                                           a record that did not apply
@@ -168,7 +168,7 @@ void Page::seal() {
 
 bool Page::is_well_formed() const {
   const size_t fence_bytes = size_t{header_.lower_size} + header_.upper_size;
-  if (extent() != page_bytes || kind() == Kind::blank || (has_failed_a_proof() && !is_quarantined()) ||
+  if (extent() != page_bytes || kind() == Kind::blank || (lacks_an_update() && !is_quarantined()) ||
       header_.lower_size > max_key_bytes || header_.upper_size > max_key_bytes ||
       header_.prefix_size > header_.lower_size || header_bytes + size() * slot_bytes > header_.heap_start ||
       header_.heap_start > page_bytes - fence_bytes) {

@@ -14,8 +14,10 @@
 //       leaves the generation out.
 //   G8. A slice may lie in less memory than a page: its extent. Only assign() copies such a one. A change
 //       that exceeds room_bytes() fails, and a format must not be applied to it.
-//   G9. A quarantined page has a second mark if it holds, or lacks, an update whose result failed its proof
-//       or has kept damaged bytes. Then no cache's copy of it can be trusted either.
+//   G9. A quarantine shows that the primary's copy differed from the stores'. So no cache's copy is proven
+//       either, and neither is a change that passes its proof: `balance + 1` may have read a damaged balance.
+//  G10. A quarantined leaf keeps its upper fence when it is split, so its fences cover all keys in doubt.
+//  G11. It has a second mark if it has had to skip an update. Only a cache has that row as it was committed.
 #pragma once
 
 #include <array>
@@ -69,7 +71,7 @@ struct Entry {
 struct ImageHeader {
   uint32_t checksum;  // Of the rest of the image.
   uint8_t is_slice;
-  uint8_t is_quarantined;  // 2 if it has also failed a proof.
+  uint8_t is_quarantined;  // 2 if it also lacks an update.
   uint16_t absent_bytes;
   PageId id;
   Lsn lsn;
@@ -111,7 +113,7 @@ class alignas(8) Page {
   bool is_leaf() const { return kind() == Kind::node && level() == 0; }
   bool is_slice() const { return header_.is_slice != 0; }
   bool is_quarantined() const { return header_.is_quarantined != 0; }
-  bool has_failed_a_proof() const { return header_.has_failed_a_proof != 0; }
+  bool lacks_an_update() const { return header_.lacks_an_update != 0; }
   KeySpan fences() const {
     const char* const upper = data() + extent() - header_.upper_size;
     return {{upper - header_.lower_size, header_.lower_size}, {upper, header_.upper_size}};
@@ -197,7 +199,7 @@ class alignas(8) Page {
       uint64_t missing_bytes;  // Of a slice: by how much its extent falls short of a page.
     };
     Kind kind : 2;
-    uint8_t has_failed_a_proof : 1;
+    uint8_t lacks_an_update : 1;
     uint8_t is_slice : 1;
     uint8_t is_quarantined : 1;
     uint8_t format_version : 3;

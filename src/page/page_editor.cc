@@ -167,7 +167,7 @@ bool PageEditor::refill(const Page& source, KeySpan fences, size_t count) {
   header_.lsn = source.header_.lsn;
   header_.is_slice = source.header_.is_slice;
   header_.is_quarantined = source.header_.is_quarantined;
-  header_.has_failed_a_proof = source.header_.has_failed_a_proof;
+  header_.lacks_an_update = source.header_.lacks_an_update;
   header_.absent_bytes = source.header_.absent_bytes;
   for (size_t i = 0; i < count; ++i) {
     if (!insert(i, source.entry(i))) return false;
@@ -178,7 +178,9 @@ bool PageEditor::refill(const Page& source, KeySpan fences, size_t count) {
 bool PageEditor::truncate(Bytes upper) {
   if (page_.is_slice() || upper.empty() || !page_.fences().contains(upper)) return false;
   const Page& source = scratch_copy(page_);
-  return refill(source, {source.fences().lower, upper}, source.search(upper).index);
+  const bool keeps_fence = source.is_quarantined() && source.is_leaf();  // G10.
+  return refill(source, keeps_fence ? source.fences() : KeySpan{source.fences().lower, upper},
+                source.search(upper).index);
 }
 
 void PageEditor::compact() { page_.assign(scratch_copy(page_), page_.extent()); }

@@ -23,12 +23,12 @@ class PageEditor {
   void erase(size_t index);
   // Replaces `old_size` bytes of a value, from `offset` on. They must lie inside it.
   [[nodiscard]] bool splice(size_t index, size_t offset, size_t old_size, Bytes replacement);
-  // Lowers the upper fence, and drops the entries that are then outside.
+  // Drops the entries from that key on, and lowers the upper fence to it (but see G10).
   [[nodiscard]] bool truncate(Bytes upper);
 
   void set_lsn(Lsn lsn) { header_.lsn = lsn; }
   void quarantine() { header_.is_quarantined = 1; }
-  void note_failed_proof() { header_.has_failed_a_proof = 1; }  // G9.
+  void note_skipped_update() { header_.lacks_an_update = 1; }  // G11.
 
  private:
   bool refill(const Page& source, KeySpan fences, size_t count);

@@ -21,7 +21,7 @@ void Page::write_image(KeySpan fences, size_t first, size_t end, size_t absent_b
                        std::string& out) const {
   const size_t start = out.size();
   Encoder encoder(out);
-  const uint8_t marks = has_failed_a_proof() ? 2 : static_cast<uint8_t>(is_quarantined());
+  const uint8_t marks = lacks_an_update() ? 2 : static_cast<uint8_t>(is_quarantined());
   encoder.put(ImageHeader{0, slice, marks, static_cast<uint16_t>(absent_bytes), id(), lsn()});
   write_shape(encoder, {kind(), level(), root(), fences, slice ? Generation{} : generation()});
   for (size_t i = first; i < end; ++i) write_entry(encoder, entry(i));
@@ -62,7 +62,7 @@ Status Page::read_image(Bytes image) {
   }
   editor.set_lsn(header.lsn);
   if (header.is_quarantined != 0) editor.quarantine();
-  if (header.is_quarantined == 2) editor.note_failed_proof();
+  if (header.is_quarantined == 2) editor.note_skipped_update();
   return {};
 }
 

@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "io/network.h"
 #include "io/tasks/clock.h"
+#include "page/doubt.h"
 #include "page/leaf_outline.h"
 #include "page/page.h"
 
@@ -37,6 +38,9 @@ struct OutlineQuery {
   absl::FunctionRef<void(PageId first, std::span<const LeafOutline>)> take;
 };
 
+enum class StoreChoice : bool { those_with_news, all };
+using RecordDoubts = absl::FunctionRef<Status(std::span<const Doubt>)>;
+
 class PageSource {
  public:
   virtual ~PageSource() = default;
@@ -58,6 +62,10 @@ class PageSource {
   // Has the stores build and check the pages, and pass on only their outlines, in any order. It leaves out
   // what no store can give: the caller then has to read those pages, and so learns why.
   virtual void read_outlines(const OutlineQuery& /*query*/) {}
+
+  // Passes on the doubts that the stores have found. They forget those for which `record` succeeds, and only its
+  // failure is returned: a store that is away keeps its doubts for later.
+  virtual Status read_doubts(StoreChoice /*stores*/, RecordDoubts /*record*/) { return {}; }
 
   // The nodes that take orders to send a page to a memory node (page/transfer/protocol.h). The same ones
   // have the pages that follow it, up to `end`. It never suspends.

@@ -16,48 +16,20 @@ using Value = std::optional<std::string>;  // Nothing if the key is absent.
 
 // After damage in the primary's memory, patches name old bytes that we never had. Their new bytes are still
 // those that were committed, but the rest of the primary's value may differ from ours too. The proof tells.
+// Nothing if the update has to be skipped.
 Value after_patches(const Value& stored, std::span<const Edit> patches) {
   const Edit& last = patches.back();
   if (last.offset == 0 && last.proof == proof_of(last.after)) return std::string(last.after);
-  if (!stored) return stored;
+  if (!stored) return std::nullopt;
   std::string value = *stored;
   bool all_fit = true;
   for (const Edit& patch : patches) {
-    if (patch.offset + patch.before.size() > value.size()) return stored;
+    if (patch.offset + patch.before.size() > value.size()) return std::nullopt;
     all_fit &= Bytes(value).substr(patch.offset).starts_with(patch.before);
     value.replace(patch.offset, patch.before.size(), patch.after);
   }
   // If they fit and the proof fails, the damage was elsewhere in the row, and ours is the sound part.
-  return all_fit || last.proof == proof_of(value) ? value : stored;
-}
-
-// A patch that moves bytes repeats those that it does not change. Whether it thus passes on some that we
-// never had: its proof holds then, but for a damaged value. A false alarm only asks for the operator's consent.
-bool passes_on_damage(Bytes stored, const Edit& patch) {
-  constexpr size_t context_bytes = 3;
-  const Bytes ours = stored.substr(std::min<size_t>(patch.offset, stored.size()));
-  for (size_t at = 0; at < std::min(ours.size(), patch.before.size()); ++at) {
-    if (ours[at] == patch.before[at]) continue;
-    // It is where it was, as seen from either end. That needs no context, which a short column would lack.
-    for (const size_t place : {at, at + patch.after.size() - patch.before.size()}) {
-      if (place < patch.after.size() && patch.after[place] == patch.before[at]) return true;
-    }
-    const size_t first = at - std::min(at, context_bytes);
-    const Bytes up_to_it = patch.before.substr(first, at + 1 - first);
-    const Bytes from_it = patch.before.substr(at, context_bytes + 1);
-    for (const Bytes damage : {up_to_it, from_it}) {
-      if (damage.size() > context_bytes && patch.after.find(damage) != Bytes::npos) return true;
-    }
-  }
-  return false;
-}
-
-// G9. Only the last patch can change the size, so the offsets of all are those of the stored value.
-bool fails_its_proof(const Value& stored, std::span<const Edit> edits, const Value& result) {
-  if (!edits.back().proof) return false;
-  if (!result || edits.back().proof != proof_of(*result)) return true;
-  return stored &&
-         std::ranges::any_of(edits, [&](const Edit& patch) { return passes_on_damage(*stored, patch); });
+  return all_fit || last.proof == proof_of(value) ? Value(value) : std::nullopt;
 }
 
 void keep_change_of_key(std::span<const Edit> edits, Page& page) {
@@ -70,7 +42,7 @@ void keep_change_of_key(std::span<const Edit> edits, Page& page) {
   if (shape.key_remains) value = shape.key_existed ? after_patches(stored, edits) : Value(last.after);
 
   PageEditor editor(page);
-  if (fails_its_proof(stored, edits, value)) editor.note_failed_proof();
+  if (shape.key_remains && !value) return editor.note_skipped_update();
   if (found) editor.erase(index);
   const bool lacks_room = value && !editor.insert(index, {last.key, *value});
   if (lacks_room && found) CHECK(editor.insert(index, {last.key, *stored}));

@@ -1,5 +1,6 @@
 #include "base/testing/status_matchers.h"
 #include "io/random.h"
+#include "page/doubt.h"
 #include "page/testing/redo_story.h"
 
 namespace spillway::page {
@@ -41,10 +42,10 @@ TEST_F(Quarantine, AnUpdateThatOverwritesAllTheDamageIsTaken) {
   change().update("a", with(row, 9, "???"), committed);
   expect_quarantine();
   EXPECT_EQ(page.find("a"), committed);
-  EXPECT_FALSE(page.has_failed_a_proof());
+  EXPECT_FALSE(page.lacks_an_update());
 }
 
-TEST_F(Quarantine, AnUpdateThatMovesTheDamageLeavesAMarkThatTravelsWithTheImage) {
+TEST_F(Quarantine, AnUpdateThatMovesTheDamageRaisesADoubtThatTravelsWithTheImage) {
   const std::string damaged = with(row, 200, "?");
   change().update("a", damaged, "longer " + with(damaged, 399, "!"));
   expect_quarantine();
@@ -52,7 +53,7 @@ TEST_F(Quarantine, AnUpdateThatMovesTheDamageLeavesAMarkThatTravelsWithTheImage)
   page.write_image(image);
   Page copy{};
   ASSERT_OK(copy.read_image(image));
-  EXPECT_TRUE(copy.has_failed_a_proof());
+  EXPECT_TRUE(Doubt::of(copy));
 }
 
 // As a flag between a balance and a time, or in the last column.
@@ -67,7 +68,7 @@ TEST_F(Quarantine, SoDoesOneThatKeepsADamagedByteCloseToThoseThatItChanges) {
     page = sound;
     change().update("a", damaged, committed);
     expect_quarantine();
-    EXPECT_TRUE(page.has_failed_a_proof()) << committed;
+    EXPECT_TRUE(Doubt::of(page)) << committed;
   }
 }
 
@@ -76,6 +77,29 @@ TEST_F(Quarantine, DamageThatLooksLikeOneBitButGoesOnBeyondThePatchIsNotForced) 
   change().update("a", damaged, with(damaged, 9, "7"));
   expect_quarantine();
   EXPECT_EQ(page.find("a"), row);
+}
+
+TEST_F(Quarantine, AnUpdateThatWasSkippedIsMarkedAndTakenOnceItIsRestated) {
+  const std::string damaged = with(row, 9, "s??");
+  change().update("a", damaged, with(damaged, 9, "7"));
+  expect_quarantine();
+  std::string image;
+  page.write_image(image);
+  ASSERT_OK(page.read_image(image));
+  EXPECT_TRUE(page.lacks_an_update());
+
+  change().restate("a", with(damaged, 9, "7"));
+  expect_quarantine();
+  EXPECT_EQ(page.find("a"), with(damaged, 9, "7"));
+}
+
+TEST_F(Quarantine, TheDoubtCoversTheKeysThatASplitHasTakenAway) {
+  change().update("b", with(row, 9, "?"), with(row, 9, "!"));
+  expect_quarantine();
+  story.redo().truncate(page, "b");
+  story.apply_to(page);
+  EXPECT_EQ(page.size(), 1);
+  EXPECT_EQ(Doubt::of(page).value().upper, "");
 }
 
 TEST_F(Quarantine, APatchThatFitsButLeavesAnotherValueThanThePrimarysIsNoticedByAStoreAndNotByACache) {
@@ -87,7 +111,8 @@ TEST_F(Quarantine, APatchThatFitsButLeavesAnotherValueThanThePrimarysIsNoticedBy
   EXPECT_CODE(apply_or_quarantine(record, page), Code::corrupt);
   EXPECT_TRUE(page.is_quarantined());
   EXPECT_EQ(page.find("a"), with(row, 9, "7"));
-  EXPECT_TRUE(page.has_failed_a_proof());
+  EXPECT_TRUE(Doubt::of(page));
+  EXPECT_FALSE(page.lacks_an_update());
 }
 
 TEST_F(Quarantine, AnUpdateThatCannotBeProvenCostsNoOtherKeyItsChange) {

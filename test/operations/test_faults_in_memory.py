@@ -1,5 +1,5 @@
 """Bits flip in the primary's memory, and a statement then overwrites them. Its page ends up right, but its record names a wrong
-old value. So the stores quarantine the page, and only the primary has a sound copy."""
+old value. So the stores quarantine the page, and only the primary has it as it was committed."""
 import contextlib
 import json
 import random
@@ -13,7 +13,7 @@ import pytest
 
 from harness import SPILLWAY, eventually
 from harness.machines import DATABASE, ETCD, Machines, create_cluster
-from harness.marks import needs_root
+from harness.marks import known_bug, needs_root
 
 pytestmark = needs_root
 
@@ -61,6 +61,10 @@ def quarantined_page(machines):
     return eventually(lambda: page_in_status(machines))[1]
 
 
+def check_backup(backup):
+    return subprocess.run([SPILLWAY, "check-backup", "--from", backup], capture_output=True, text=True, check=False)
+
+
 def lose_the_cache(machines):
     machines.kill(DATABASE)
     machines.start_database_node(DATABASE)
@@ -71,7 +75,7 @@ def test_a_release_deposes_no_primary_that_it_merely_cannot_find(machines, absen
     update_after_a_flip(machines, TWO_BITS)
     page, epoch = quarantined_page(machines), machines.status()["epoch"]
     machines.processes[absent].send_signal(signal.SIGSTOP)
-    with subprocess.Popen([SPILLWAY, "release-page", "--config", machines.config, "--page", page]) as release:
+    with subprocess.Popen([SPILLWAY, "release-page", "--config", machines.config, "--page", page, "--accept-loss"]) as release:
         with contextlib.suppress(subprocess.TimeoutExpired):
             release.wait(7)  # Longer than a failover.
         machines.processes[absent].send_signal(signal.SIGCONT)
@@ -83,12 +87,53 @@ def test_a_release_deposes_no_primary_that_it_merely_cannot_find(machines, absen
 def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neighbour_is_kept(machines):
     """The update keeps some of the damage, so no store can prove what it made of the row."""
     update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'", tag="replace(tag, '1', '4')", damaged_tail="y" * 100)
-    page = quarantined_page(machines)
-    lose_the_cache(machines)
+    lose_the_cache(machines)  # Before a store has noticed, or the primary would log the row whole.
     machines.sql("SELECT 1")
+    page = quarantined_page(machines)
     assert "the row with id = '1', which cannot be read" in machines.operate("release-page", "--page", page, check=False).stderr
     machines.operate("release-page", "--page", page, "--accept-loss")
     assert machines.sql(f"SELECT id, body = '{OLD}' FROM doc WHERE id < 3") == [(2, True)]
+
+
+@known_bug("an update that the stores skip is lost if the last cache of its leaf goes before they notice", case="unnoticed")
+@pytest.mark.parametrize("is_noticed", [True, False], ids=["noticed", "unnoticed"])
+def test_an_update_that_keeps_some_of_the_damage_outlasts_the_caches(machines, is_noticed):
+    update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'", tag="replace(tag, '1', '4')", damaged_tail="y" * 100)
+    [(committed,)] = machines.sql("SELECT tag FROM doc WHERE id = 1")
+    if is_noticed:
+        quarantined_page(machines)
+        machines.operate("verify-rows", check=False)  # The primary has heard of it.
+        machines.sql("CREATE TABLE that_makes_the_log_durable ()")
+    lose_the_cache(machines)
+    machines.sql("SELECT 1")
+    machines.operate("release-page", "--page", quarantined_page(machines), "--accept-loss")
+    assert machines.sql(f"SELECT tag, body = '{NEW}' FROM doc WHERE id = 1") == [(committed, True)]
+
+
+@pytest.mark.parametrize("write", ["INSERT INTO payment SELECT id, repeat('x', 100) FROM generate_series(2, 500) id",
+                                   "ALTER TABLE payment ALTER amount TYPE numeric"], ids=["split", "rewrite"])
+def test_every_command_knows_of_a_quarantine_that_writes_have_ended_before_anybody_looked(machines, tmp_path, write):
+    machines.sql("CREATE TABLE payment (id int PRIMARY KEY, payee text, memo text, amount int)")
+    machines.sql("INSERT INTO payment VALUES (1, 'the payee to look for', repeat('m', 100), 5)")
+    machines.operate("verify")
+    flip(machines, "the payee to look for", 5, TWO_BITS)
+    machines.sql("UPDATE payment SET amount = 6")
+    machines.sql(write)
+    page = eventually(lambda: re.search(r"record of quarantined page (\d+)", machines.operate("status", check=False).stdout))[1]
+    lose_the_cache(machines)
+    machines.sql("SELECT 1")
+
+    eventually(lambda: 'table "payment" in doubt' in machines.operate("status", check=False).stdout)
+    for command in ["verify"], ["verify-rows"], ["repair-table", "--table", "payment"], ["release-page", "--page", page]:
+        refusal = machines.operate(*command, check=False)
+        assert refusal.returncode == 1 and 'table "payment"' in refusal.stderr, command
+    machines.operate("backup", "--to", tmp_path / "doubtful")
+    assert "quarantined" in check_backup(tmp_path / "doubtful").stderr
+
+    machines.operate("release-page", "--page", page, "--accept-loss")
+    machines.operate("verify")
+    machines.operate("backup", "--to", tmp_path / "mended")
+    assert check_backup(tmp_path / "mended").returncode == 0
 
 
 ONE_OR_TWO = pytest.mark.parametrize("bits", [ONE_BIT, TWO_BITS], ids=["one", "two"])
@@ -107,6 +152,26 @@ def test_a_release_does_not_keep_damage_beside_an_update_in_silence(machines):
     update_after_a_flip(machines, TWO_BITS, ", body = 'new'", tag="tag")
     release = machines.operate("release-page", "--page", quarantined_page(machines), check=False)
     assert release.returncode == 1 or machines.sql("SELECT tag FROM doc WHERE id = 1") == [("the revision 2 of it",)]
+
+
+def test_a_release_names_a_row_that_was_computed_from_the_damage_although_the_update_overwrote_that(machines):
+    update_after_a_flip(machines, TWO_BITS, tag="translate(tag, '0123', '5678')")
+    assert machines.sql("SELECT tag FROM doc WHERE id = 1") == [("the revision 6 of it",)]  # It should be 7.
+    page = quarantined_page(machines)
+    refusal = machines.operate("release-page", "--page", page, check=False)
+    assert refusal.returncode == 1 and "the rows from the first to before id" in refusal.stderr
+    assert "Audit it" in machines.operate("release-page", "--page", page, "--accept-loss").stdout
+    assert machines.sql("SELECT count(*) FROM doc") == [(1000,)]
+
+
+def test_a_release_names_a_row_that_was_deleted_because_of_the_damage(machines):
+    machines.sql("CREATE TABLE doc (id int PRIMARY KEY, tag text)")
+    machines.sql("INSERT INTO doc VALUES (1, 'the revision 2 of it'), (2, 'a bystander')")
+    machines.operate("verify")
+    flip(machines, "the revision 2 of it", 13, TWO_BITS)
+    machines.sql("DELETE FROM doc WHERE tag LIKE '% 1 %'")
+    refusal = machines.operate("release-page", "--page", quarantined_page(machines), check=False)
+    assert refusal.returncode == 1 and "the rows from the first to the last" in refusal.stderr
 
 
 @pytest.mark.parametrize("flag", ["--accept-loss", "--discard-rows"])
@@ -148,6 +213,18 @@ def test_no_old_definition_comes_back_with_a_leaf_of_the_catalog(machines, bits,
     lose_the_cache(machines)
     machines.operate("release-page", "--page", page, "--without-proof")
     assert machines.sql(name) == [("renamed",)]
+
+
+def test_a_cached_leaf_of_the_catalog_is_taken_only_on_the_operators_word_and_without_a_failover(machines):
+    machines.sql("CREATE TABLE doc (id int PRIMARY KEY, a_column_to_look_for text)")
+    machines.operate("verify")
+    flip(machines, "a_column_to_look_for", 5, TWO_BITS)
+    machines.sql("ALTER TABLE doc ADD another int")
+    page, epoch = quarantined_page(machines), machines.status()["epoch"]
+    refusal = machines.operate("release-page", "--page", page, "--accept-loss", check=False)
+    assert refusal.returncode == 1 and "--without-proof" in refusal.stderr
+    assert "Audit the definitions" in machines.operate("release-page", "--page", page, "--without-proof").stdout
+    assert machines.sql("SELECT count(another) FROM doc") == [(0,)] and machines.status()["epoch"] == epoch
 
 
 def test_a_definition_outlasts_damage_that_its_change_keeps(machines):

@@ -16,6 +16,7 @@
 #include "backup/repository/remote_repository.h"
 #include "io/tasks/preemption.h"
 #include "io/tasks/run_task.h"
+#include "page/doubt.h"
 #include "storage/common/location.h"
 
 namespace spillway::backup {
@@ -76,7 +77,7 @@ Result<ShardCheck> build_shard(io::Environment& environment, const BackupPart& p
       if (image.empty()) continue;
       RETURN_IF_ERROR(page->read_image(image));
       check.page_bytes += image.size();
-      check.quarantined_pages += page->is_quarantined();
+      check.quarantined_pages += std::max<size_t>(page->is_quarantined(), page::count_recorded_doubts(*page));
       RETURN_IF_ERROR(io::preemption_point(steps_to_open_image));
     }
     return {};

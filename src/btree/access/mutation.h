@@ -19,6 +19,7 @@ struct TreeName {
   RootId root{};
   page::Generation generation{};
 
+  bool operator==(const TreeName&) const = default;
   bool is_borne_by(const page::Page& page) const {
     return page.kind() == page::Kind::node && page.root() == root && page.generation() == generation;
   }

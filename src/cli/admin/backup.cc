@@ -120,7 +120,8 @@ Status check_backup(const Access& access, backup::RestoreSource source) {
                      backup::check_backup(environment, source, show_progress));
     if (check.quarantined_pages != 0) {
       return error(Code::corrupt,
-                   "{} has {} quarantined pages, whose rows could not be read after a restore. Keep an older "
+                   "{} has {} quarantined pages or records of one, whose rows would be unreadable or in "
+                   "doubt after a restore. Keep an older "
                    "backup, mend the cluster with `spillway release-page`, and take another",
                    source.backup, check.quarantined_pages);
     }

@@ -58,8 +58,10 @@ Result<bool> await_abandoned_log(Target& target, const DatabaseOptions& options,
 
 // The two ways to release a page. Each gives an empty report if the page needs the other.
 Result<std::string> release_by_primary(Target& target, const RepairRequest& request) {
-  const cluster::ControlRequest order{
-      .kind = cluster::ControlKind::release_page, .page = request.page, .consent = request.consent};
+  const cluster::ControlRequest order{.kind = cluster::ControlKind::release_page,
+                                      .page = request.page,
+                                      .consent = request.consent,
+                                      .waives_proof = request.is_proof_waived};
   // Unbounded: it takes as long as the table is large. A primary that falls silent is given up.
   ASSIGN_OR_RETURN(std::string report, target.ask_primary(order, io::no_deadline));
   if (!report.empty() || request.is_proof_waived) return report;

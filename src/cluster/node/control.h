@@ -79,6 +79,7 @@ struct ControlRequest {
   uint64_t page = 0;
   std::string table;
   sql::Consent consent = sql::Consent::none;
+  bool waives_proof = false;
   uint64_t log_limit_bytes = 0;
   std::string archive;
   bool stops_archive = false;
@@ -90,8 +91,8 @@ struct ControlRequest {
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControlRequest, kind, successor, order, removed, page, table,
-                                                consent, log_limit_bytes, archive, stops_archive, standby,
-                                                condition, reason, penalty, user)
+                                                consent, waives_proof, log_limit_bytes, archive,
+                                                stops_archive, standby, condition, reason, penalty, user)
 
 // Succeeds only if the node is running, not merely listening.
 Result<std::unique_ptr<io::Channel>> open_control(io::Environment& environment, ClusterId cluster,

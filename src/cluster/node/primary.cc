@@ -88,6 +88,7 @@ Primary::Primary(io::Environment& environment, ClusterId cluster, std::unique_pt
         if (!io::is_cancelled()) upgrade.keep_notes();
       },
       io::StackSize::large);
+  tasks_.spawn([this] { engine_->repairs().doubts().run(); }, io::StackSize::large);
   tasks_.spawn([this] { engine_->tend_change_feed(); }, io::StackSize::large);
 }
 
@@ -126,12 +127,13 @@ Result<std::string> Primary::execute(const ControlRequest& request) {
   if (request.kind == ControlKind::verify_rows) return engine_->repairs().check_rows();
   if (request.kind == ControlKind::trust_indexes) return engine_->repairs().upgrade().trust_indexes();
   if (request.kind == ControlKind::release_page)
-    return engine_->repairs().release_page(PageId{request.page}, request.consent);
+    return engine_->repairs().release_page(PageId{request.page}, request.consent, request.waives_proof);
   if (request.kind == ControlKind::repair_table)
     return engine_->repairs().repair_table(request.table, request.consent);
   if (request.kind == ControlKind::verify) {
     ASSIGN_OR_RETURN(const VerifyReport found, database_->verify());
     RETURN_IF_ERROR(engine_->repairs().check_trees_exist());
+    RETURN_IF_ERROR(engine_->repairs().doubts().check());
     return fmt::format("{} trees, {} pages and {} entries are sound", found.trees, found.pages,
                        found.entries);
   }
@@ -224,6 +226,7 @@ std::string Primary::trouble(Readings& readings) const {
   if (io::now() < throttling_until_) return "slows commits: storage is not keeping up with the log";
   if (2 * recent_saturation_.count() > recent_saturation_.size())
     return "keeps transactions waiting: misses saturate storage; compare the hot set with remote memory";
+  if (std::string doubts = engine_->repairs().doubts().trouble(); !doubts.empty()) return doubts;
   return settings_.trouble();
 }
 

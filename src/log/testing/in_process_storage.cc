@@ -1,5 +1,6 @@
 #include "log/testing/in_process_storage.h"
 
+#include <algorithm>
 #include <mutex>
 
 #include "base/check.h"
@@ -39,7 +40,9 @@ void InProcessStorage::follow_tail() {
       if (is_spoiled_ && is_spoiled_(*record)) record->payload = garbage;
       const std::lock_guard guard(latch_);
       if (expects_bad_redo_) {
-        page::apply_or_quarantine(*record, pages_[record->page]).ignore();
+        page::Page& page = pages_[record->page];
+        page::apply_or_quarantine(*record, page).ignore();
+        if (const std::optional<page::Doubt> doubt = page::Doubt::of(page)) doubts_.push_back(*doubt);
       } else {
         CHECK_OK(page::apply(*record, pages_[record->page]));
       }
@@ -138,6 +141,16 @@ Status InProcessStorage::read_versions(PageId first, Lsn, std::span<Lsn> out, io
     const auto found = pages_.find(first + i);
     out[i] = found == pages_.end() ? no_lsn : found->second.lsn();
   }
+  return {};
+}
+
+Status InProcessStorage::read_doubts(page::StoreChoice, page::RecordDoubts record) {
+  std::unique_lock lock(latch_);
+  const std::vector<page::Doubt> found = doubts_;
+  lock.unlock();
+  if (!found.empty()) RETURN_IF_ERROR(record(found));
+  lock.lock();
+  std::erase_if(doubts_, [&](const page::Doubt& doubt) { return std::ranges::count(found, doubt) > 0; });
   return {};
 }
 

@@ -67,6 +67,7 @@ class InProcessStorage : public page::PageSource {
   Status read_as_stored(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline) override;
   Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
   void read_outlines(const page::OutlineQuery& query) override;
+  Status read_doubts(page::StoreChoice stores, page::RecordDoubts record) override;
   Location locate(PageId id) override;
 
  private:
@@ -81,6 +82,7 @@ class InProcessStorage : public page::PageSource {
   io::Event running_;
   Latch latch_;
   std::map<PageId, page::Page> pages_;
+  std::vector<page::Doubt> doubts_;
   page::Forger forger_;
   std::function<bool(const page::Record&)> is_spoiled_;
   bool expects_bad_redo_ = false;

@@ -19,6 +19,7 @@ enum class RecordKind : char {
   counter = 'c',
   object = 'd',
   replication_slots = 'f',
+  repair_report = 'j',  // With a TreeId. See sql/repair/pending_reports.h.
   name = 'n',
   user_defaults = 'r',
   server_defaults = 's',

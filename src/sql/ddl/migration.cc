@@ -11,12 +11,14 @@
 #include "sql/executor/owner_scope.h"
 #include "sql/executor/session_state.h"
 #include "sql/expression/tree.h"
+#include "txn/api/database_parts.h"
 
 namespace spillway::sql {
 namespace {
 
 // Fields that are no longer used take a little room in every row, until a rewrite drops them.
 constexpr size_t most_fields = 2 * max_columns;
+constexpr io::Duration patience_with_doubts = std::chrono::seconds(60);
 
 ObjectId primary_key_id(const Table& table) {
   return table.primary_key() == nullptr ? ObjectId{} : table.primary_key()->id;
@@ -98,7 +100,7 @@ class Migration {
                           unused_trees_, alteration_.sequences, progress));
     }
     lock();
-    if (table_.tree != old().tree) execution_.session().catalog.note_rewrite(old().tree, table_.tree);
+    if (table_.tree != old().tree) note_rewrite();
     for (const TreeId tree : unused_trees_) or_fail(transaction_.drop_tree(tree));
   }
 
@@ -121,6 +123,25 @@ class Migration {
   void lock() {
     or_fail(transaction_.lock_tree_before_dropping(old().lock_tree(), alteration_.final_mode, unused_trees_,
                                                    alteration_.sequences));
+  }
+
+  void note_rewrite() {
+    using enum txn::Doubts::RewriteKind;
+    CatalogView& catalog = execution_.session().catalog;
+    catalog.note_rewrite(old().tree, table_.tree);
+    const auto kind = alteration_.salvaged_rows != nullptr ? repair : keeps_keys() ? same_keys : other_keys;
+    or_fail(txn::DatabaseParts::engine_of(catalog.catalog().database())
+                .doubts()
+                .note_rewrite(old().tree, table_.tree, kind, io::after(patience_with_doubts)));
+  }
+
+  bool keeps_keys() const {
+    if (table_.primary_key() == nullptr || primary_key_id(old()) != primary_key_id(table_)) return false;
+    return std::ranges::all_of(table_.primary_key()->columns, [&](const IndexColumn& part) {
+      const ColumnOrigin& origin = alteration_.origins[part.column];
+      return origin.column && origin.value == nullptr &&
+             old().columns[*origin.column].type == table_.columns[part.column].type;
+    });
   }
 
   ChangeFeed follow_rows() {

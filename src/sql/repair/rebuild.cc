@@ -3,10 +3,13 @@
 #include <fmt/ranges.h>
 
 #include "sql/catalog/engine_errors.h"
+#include "sql/executor/partition_map.h"
 #include "sql/repair/orphans.h"
+#include "sql/repair/pending_reports.h"
 #include "sql/repair/repair_session.h"
 #include "sql/repair/row_check.h"
 #include "sql/repair/violations.h"
+#include "sql/rows/row_format.h"
 #include "sql/types/interrupts.h"
 #include "txn/api/database_parts.h"
 
@@ -88,9 +91,30 @@ void read_to_end(ChangeFeed::Scan scan) {
   while (!or_fail(scan.next_batch()).empty()) check_for_interrupts();
 }
 
+// RB3. Example: the leaf misses the UPDATE that changes the year, and ATTACH PARTITION then reads the cache.
+void check_bounds_of_partition(RepairSession& session, ChangeFeed::Scan rows) {
+  const Table& table = session.table();
+  const Schema& schema = *session.catalog().schema();
+  const PartitionMap map(schema, partitioned_table_of(schema, table));
+  const RowReader reader(table);
+  std::vector<Value> row(table.columns.size());
+  for (auto batch = or_fail(rows.next_batch()); !batch.empty(); batch = or_fail(rows.next_batch())) {
+    check_for_interrupts();
+    for (const Cursor::Row& stored : batch) {
+      reader.read(stored.key, stored.value, row.data());
+      if (map.find(row.data()) == map.place_of(table)) continue;
+      fail(sqlstate::object_not_in_prerequisite_state,
+           "what was saved of the row with {} lies outside the bounds of its partition. Nothing was changed. "
+           "Detach the partition first, or use --discard-rows",
+           describe_fence(table, std::string(stored.key)));
+    }
+  }
+}
+
 // RB3. Example: the leaf misses the UPDATE that fills a column, and SET NOT NULL then reads the cache.
 void check_doubtful_rows(RepairSession& session, ChangeFeed& rows, const Salvage& salvage) {
   for (const auto& [begin, end] : salvage.doubtful_ranges) {
+    if (session.table().is_partition()) check_bounds_of_partition(session, rows.scan({begin, end}));
     const std::vector<Violation> found =
         find_violations(session, RuleChoice::constraints_of(session.table()), rows.scan({begin, end}));
     if (found.empty()) continue;
@@ -190,7 +214,7 @@ Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, con
       for (const auto& [begin, end] : salvage.doubtful_ranges) read_to_end(rows.scan({begin, end}));
       ask_for_consent();
     }
-    check_doubtful_rows(session, rows, salvage);
+    session.with_functions(tools, [&] { check_doubtful_rows(session, rows, salvage); });
     session.build(old, &rows);
     const std::string losses = ask_for_consent();
     report = fmt::format(
@@ -201,8 +225,12 @@ Result<std::string> rebuild_table(const RebuildTools& tools, ObjectId table, con
     doubted_keys = invalidate_foreign_keys(tools, session);  // RB4.
     const Schema& schema = *session.catalog().schema();
     const auto published = PublishedTable::of(schema, old);
-    if (!published || !published->is_in_a_publication()) return session.commit();
-    report += "\nThe table is published, so the replication slots of its database are lost.";
+    const bool is_published = published && published->is_in_a_publication();
+    if (is_published)
+      report += "\nThe table is published, so the replication slots of its database are lost.";
+    PendingReport{old.tree, command.page, full_name(tools.catalog, old), report, doubted_keys}.store(
+        session.transaction());
+    if (!is_published) return session.commit();
     tools.workspace.replication_slots().lose_by_repair(schema.find<Namespace>(old.parent)->parent,
                                                        [&] { session.commit(); });
   }));

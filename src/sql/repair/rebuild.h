@@ -3,7 +3,7 @@
 //        XX001 at every moment, and a repair that is killed has changed nothing.
 //   RB2. A table gets all its indexes anew with its rows, so they agree whatever rows are lost.
 //   RB3. It commits only if the consent covers all rows in doubt (txn/repair/refusals.h), and if those that
-//        it keeps obey the constraints of the table.
+//        it keeps obey the constraints of the table, and its bounds if it is a partition.
 //   RB4. Once rows have been given up, nothing that rested on them counts as sound: no foreign key from or to
 //        the table (orphans.h), and no slot that may have sent them (RP5).
 #pragma once

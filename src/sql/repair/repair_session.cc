@@ -39,6 +39,15 @@ void RepairSession::allow_functions(const RebuildTools& tools) {
   state_.set_functions(tools.new_function_runner(state_));
 }
 
+void RepairSession::with_functions(const RebuildTools& tools, absl::FunctionRef<void()> work) {
+  constexpr std::string_view savepoint = "functions";  // READ ONLY ends with it.
+  state_.block.make_explicit();
+  state_.block.savepoint(savepoint);
+  allow_functions(tools);
+  work();
+  state_.block.release(savepoint);
+}
+
 void RepairSession::build(Table table, ChangeFeed* salvaged_rows) {
   if (salvaged_rows != nullptr) table.tree = {};
   std::vector<ColumnOrigin> origins(table.columns.size());

@@ -26,6 +26,8 @@ class RepairSession {
 
   // From now on it can call users' functions, and can write nothing.
   void allow_functions(const RebuildTools& tools);
+  // The same, but only during `work`.
+  void with_functions(const RebuildTools& tools, absl::FunctionRef<void()> work);
   void build(Table table, ChangeFeed* salvaged_rows);
   void store(Table table) { state_.catalog.store(std::move(table)); }
   void exclude_others() { state_.catalog.lock(old_->id, LockMode::exclusive); }

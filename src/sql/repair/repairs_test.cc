@@ -192,6 +192,23 @@ TEST(Repairs, NoStaleRowIsKeptThatBreaksALaterConstraint) {
   }
 }
 
+TEST(Repairs, NoStaleRowIsKeptOutsideTheBoundsOfItsPartition) {
+  with_engine([&](TestEngine& engine) {
+    TestSession(engine).must(
+        "CREATE TABLE doc (id int PRIMARY KEY, state text); INSERT INTO doc VALUES (1, 'open'), (2, "
+        "'filed'); "
+        "CREATE TABLE docs (id int NOT NULL, state text) PARTITION BY LIST (state)");
+    const PageId page = commit_with_bad_redo(engine,
+                                             "BEGIN; UPDATE doc SET state = 'filed' WHERE id = 1; COMMIT; "
+                                             "ALTER TABLE docs ATTACH PARTITION doc FOR VALUES IN ('filed')",
+                                             "filed");
+    EXPECT_THAT(refusal_of((*engine).repairs().release_page(page, Consent::accept_loss)),
+                HasSubstr("the row with id = '1' lies outside the bounds"));
+    EXPECT_OK((*engine).repairs().release_page(page, Consent::discard_rows));
+    expect_all_sound(engine);
+  });
+}
+
 TEST(Repairs, RowsInDoubtAreNamedAlsoIfTheirKeyCannotBeDecoded) {
   for (const std::string_view type : {"numeric(18)", "char(8)", "float8", "interval", "jsonb"}) {
     with_engine([&](TestEngine& engine) {
@@ -377,7 +394,7 @@ TEST(IndexUpgrade, UntilItHasReadATableARepairKeepsNoLongRowWithoutAChecksum) {
   }
 }
 
-TEST(Repairs, NoPageNeedsConsentWhileTheCacheHasASoundCopy) {
+TEST(Repairs, NothingIsLostWhileTheCacheHasASoundCopyThoughItsLeavesNeedConsent) {
   with_engine([](TestEngine& engine) {
     log::InProcessStorage& storage = engine.database().storage();
     storage.spoil_redo([](const page::Record&) { return true; });
@@ -387,8 +404,17 @@ TEST(Repairs, NoPageNeedsConsentWhileTheCacheHasASoundCopy) {
     ASSERT_THAT(storage.quarantined_pages(),
                 testing::IsSupersetOf({PageId{0}, PageId{1}, PageId{2}, PageId{3}}));
 
-    for (int releases = 0; releases < 6 && !storage.quarantined_pages().empty(); ++releases)
-      ASSERT_OK((*engine).repairs().release_page(storage.quarantined_pages().front(), Consent::none));
+    Repairs& repairs = (*engine).repairs();
+    int refusals = 0;
+    for (int releases = 0; releases < 6 && !storage.quarantined_pages().empty(); ++releases) {
+      const PageId page = storage.quarantined_pages().front();
+      const Status release = repairs.release_page(page, Consent::none).status();
+      if (release.ok()) continue;
+      ++refusals;
+      EXPECT_THAT(std::string(release.message()), HasSubstr("Nothing was changed"));
+      ASSERT_OK(repairs.release_page(page, Consent::accept_loss, /*is_proof_waived=*/true));
+    }
+    EXPECT_EQ(refusals, 3);  // The list of trees, the catalog and the table.
     engine.restart();
     EXPECT_EQ(TestSession(engine)("SELECT count(memo) FROM accounts"), "2000");
     expect_all_sound(engine);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "io/tasks/preemption.h"
+#include "storage/client/doubt_reader.h"
 #include "storage/client/outline_reader.h"
 
 namespace spillway::storage {
@@ -174,6 +175,18 @@ Status PageClient::read_versions(PageId first, Lsn settled_end, std::span<Lsn> o
 
 void PageClient::read_outlines(const page::OutlineQuery& query) {
   read_outlines_from_stores(environment_, cluster_, *this, query);
+}
+
+Status PageClient::read_doubts(page::StoreChoice choice, page::RecordDoubts record) {
+  std::vector<io::Address> stores;
+  std::unique_lock lock(latch_);
+  for (const auto& [address, link] : links_) {
+    const bool has_news = link->replica.take_news_of_doubts();
+    if (link->replica.channel() != nullptr && (has_news || choice == page::StoreChoice::all))  // C4.
+      stores.push_back(address);
+  }
+  lock.unlock();
+  return read_doubts_from_stores(environment_, cluster_, stores, record);
 }
 
 PageClient::Location PageClient::locate(PageId id) {
@@ -390,6 +403,7 @@ void PageClient::deliver(const Reply& reply, Replica& replica) {
   const std::lock_guard lock(latch_);
   const absl::Cleanup use_room = [&] { advance_line(replica, now); };
   if (reply.id == echo_id) return replica.window().on_echo(now);
+  if (reply.id == news_of_doubts) return replica.told_of_doubts();
   replica.answered(now);
   if (reply.id == probe_id) return;
   replica.window().on_reply(now, !reply.refusal.ok());

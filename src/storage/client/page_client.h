@@ -46,6 +46,7 @@ class PageClient final : public page::PageSource {
   Status read_as_stored(PageId id, Lsn at_least, page::Page& out, io::Deadline deadline) override;
   Status read_versions(PageId first, Lsn settled_end, std::span<Lsn> out, io::Deadline deadline) override;
   void read_outlines(const page::OutlineQuery& query) override;
+  Status read_doubts(page::StoreChoice choice, page::RecordDoubts record) override;
   Location locate(PageId id) override;
   // Whether that store is connected and answers. One that has been asked nothing for a while is probed.
   bool reaches(const io::Address& store);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <tuple>
+#include <utility>
 
 #include "io/channel/channel.h"
 #include "storage/client/reply_window.h"
@@ -26,6 +27,9 @@ class Replica {
   }
   // It is behind, or being seeded, and probably will be for a while.
   void refused(io::Instant now) { avoided_until_ = now + std::chrono::milliseconds(200); }
+
+  void told_of_doubts() { has_doubts_ = true; }
+  bool take_news_of_doubts() { return std::exchange(has_doubts_, false); }
 
   io::Channel* channel() const { return channel_; }
   // Different for each connection that the client has made.
@@ -51,6 +55,7 @@ class Replica {
   io::Channel* channel_ = nullptr;
   uint64_t connection_ = 0;
   size_t unanswered_ = 0;
+  bool has_doubts_ = false;
   io::Instant heard_at_;
   io::Instant avoided_until_;
   ReplyWindow window_;

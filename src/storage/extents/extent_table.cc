@@ -95,6 +95,9 @@ void ExtentTable::file_all(std::span<Filing> filings) {
   for (const Filing& filing : filings) filing.extent->prefetch_version(filing.slot);
   for (const Filing& filing : filings) filing.extent->prefetch_end_of_buffer(filing.slot);
   for (const auto& [record, id, slot, extent] : filings) {
+    if (page::replaces_page(record.kind)) [[unlikely]] {
+      doubts.set_aside(*extent, slot, record.lsn);
+    }
     extent->add(slot, record, applied_);
     taken_bytes_ += record.encoded_size();
     if (extent->has_long_chain(slot)) hot_pages_.insert(record.page);

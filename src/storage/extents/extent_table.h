@@ -18,6 +18,7 @@
 
 #include "io/tasks/signal.h"
 #include "storage/common/redo_source.h"
+#include "storage/extents/doubt_list.h"
 #include "storage/extents/extent.h"
 #include "storage/files/manifest.h"
 
@@ -99,6 +100,8 @@ class ExtentTable {
 
   // Is shown each new placement before anything follows from it.
   std::function<void(const Placement&)> on_placement;
+
+  DoubtList doubts;
 
   io::Signal log_applied;
   io::Signal reader_waiting;

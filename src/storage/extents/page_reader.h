@@ -40,6 +40,8 @@ class PageReader {
   // Reads the extent's indexes from the disk, as a restart would. Fails if one is damaged.
   Status check_indexes(ExtentId id);
 
+  DoubtList& doubts() { return table_.doubts; }
+
   void report(MetricsVisitor& visitor) const;
 
  private:

@@ -68,6 +68,39 @@ TEST(Quarantine, GoesWithThePageToAStoreThatIsSeededAndEndsWithAFormat) {
   });
 }
 
+std::set<PageId> doubted_pages(page::PageSource& client, page::StoreChoice stores,
+                               const Status& outcome = {}) {
+  std::set<PageId> pages;
+  const auto record = [&](std::span<const page::Doubt> doubts) {
+    for (const page::Doubt& doubt : doubts) pages.insert(doubt.page);
+    return outcome;
+  };
+  EXPECT_EQ(client.read_doubts(stores, record).code(), outcome.code());
+  return pages;
+}
+
+TEST(Quarantine, ADoubtOutlastsItsPageUntilItIsRecordedWhetherOrNotThePageWasRead) {
+  for (const bool is_flushed : {false, true}) {
+    for (const bool is_read : {false, true}) {
+      with_stores([&](SimulatedStores& stores) {
+        const auto client = stores.connect({0, 1, 2});
+        stores.write(500, 16);
+        for (size_t node = 0; node < 3; ++node) ASSERT_TRUE(stores.await_checkpoint(node));
+        stores.append(stores.model().change_that_does_not_apply(victim));
+        for (size_t node = 0; is_flushed && node < 3; ++node) ASSERT_TRUE(stores.await_checkpoint(node));
+        if (is_read) EXPECT_CODE(stores.check_page(*client, victim, 1s), Code::corrupt);
+        stores.append(stores.model().format(victim, 10));
+        pass(3s);
+
+        using enum page::StoreChoice;
+        EXPECT_EQ(doubted_pages(*client, those_with_news, {Code::unavailable, "no log"}), std::set{victim});
+        EXPECT_EQ(doubted_pages(*client, all), std::set{victim});
+        EXPECT_TRUE(doubted_pages(*client, all).empty());
+      });
+    }
+  }
+}
+
 // A format that is malformed, a change to a page that was never formatted, and a placement that is none.
 TEST(Quarantine, NoKindOfBadRecordStopsTheStore) {
   with_stores([](SimulatedStores& stores) {
@@ -108,6 +141,9 @@ TEST(Quarantine, APageWhoseRedoWasSpoiledInOneStoreIsMendedFromAPeer) {
     EXPECT_OK(stores.check_all_pages(0));
     EXPECT_TRUE(stores.await_checkpoint(0));
     EXPECT_EQ(stores.metric(0, "store_repaired_pages_total"), 1);
+    const auto client = stores.connect({0});
+    pass(1s);
+    EXPECT_TRUE(doubted_pages(*client, page::StoreChoice::all).empty());
     EXPECT_EQ(stores.metric(0, "store_quarantined_pages"), 0);
   });
 }

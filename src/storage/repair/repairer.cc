@@ -107,6 +107,7 @@ Status Repairer::examine_suspect(Extent& extent, Slot slot) {
   const bool was_quarantined = page->is_quarantined();  // Or it has been formatted since.
   const std::vector<io::Address> holders =
       was_quarantined ? holders_of(only_shard_of(extent.id())) : std::vector<io::Address>();
+  const auto ours = std::make_unique<page::Page>(*page);
   Status outcome;
   bool has_answer = holders.empty();
   for (size_t next = 0; next < holders.size() && page->is_quarantined(); ++next) {
@@ -119,7 +120,9 @@ Status Repairer::examine_suspect(Extent& extent, Slot slot) {
   if (!has_answer) return outcome;
 
   const bool is_mended = was_quarantined && !page->is_quarantined();
+  const bool is_doubtful = !is_mended || page->kind() == page::Kind::free;  // A freed page proves nothing.
   RETURN_IF_ERROR(extent.adopt(slot, std::move(page), table_.applied()));
+  if (is_doubtful) table_.doubts.add(*ours);
   extent.confirm_quarantine(slot);
   if (is_mended) {
     spdlog::error("page {} is sound on another storage node, and has been copied; check this machine", id);

@@ -72,9 +72,13 @@ Status PageService::answer_primary(const Request& request) {
   if (!source_.admitted()) return error(Code::unavailable, "this node is still catching up");
   switch (request.kind) {
     case MessageKind::read_page:
+      RETURN_IF_ERROR(tell_of_doubts(request));
       return read_page(request);
     case MessageKind::read_versions:
+      RETURN_IF_ERROR(tell_of_doubts(request));
       return read_versions(request);
+    case MessageKind::exchange_doubts:
+      return exchange_doubts(request);
     case MessageKind::read_latest_page:
       return read_latest_page(request);
     case MessageKind::read_outlines:
@@ -82,6 +86,17 @@ Status PageService::answer_primary(const Request& request) {
     default:
       return error(Code::invalid_argument, "unknown request {} from a primary", raw(request.kind));
   }
+}
+
+Status PageService::tell_of_doubts(const Request& request) {
+  if (reader_.doubts().is_empty()) return {};
+  return send_data(request.channel, news_of_doubts, source_.provenance().point(), {},
+                   io::after(longest_send));
+}
+
+Status PageService::exchange_doubts(const Request& request) {
+  ASSIGN_OR_RETURN(const auto recorded, parse<DoubtReceipt>(request.body));
+  return reply_with_data(request, reader_.doubts().exchange(recorded));
 }
 
 Status PageService::answer_peer(const Request& request) {

@@ -70,6 +70,8 @@ class PageService {
                            page::Images& images);
   size_t store_count() const;
   Status read_versions(const Request& request);
+  Status tell_of_doubts(const Request& request);
+  Status exchange_doubts(const Request& request);
   Status read_outlines(const Request& request);
   Status read_latest_page(const Request& request);
   Status read_placement(const Request& request);

@@ -2,6 +2,8 @@
 //
 //   Service    Request                                        Reply
 //   pages      1 read_page: page, version                     page: exactly that version
+//   pages      37 exchange_doubts: the size and checksum of   data: the oldest doubts that are left, each
+//              an answer that has been recorded               as in page/doubt.cc
 //   pages      2 read_versions: first page, count, position   data: versions, as far as the store holds the
 //                                                             pages
 //   pages      34 read_outlines: first page, count, position  data: for each leaf, a checksum of its tree

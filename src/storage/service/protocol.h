@@ -31,6 +31,8 @@ enum class MessageKind : io::MessageType {
   check_files,  // Empty; answered by an empty `data` if the manifests and any control file are whole.
   // From anybody, first on a connection.
   read_point,  // Empty; answered by an empty `data`.
+  // From a primary.
+  exchange_doubts,  // DoubtReceipt; answered by `data`, which has the oldest doubts.
 
   // After the number, these two have the TimelinePoint of the store's pages (LI3).
   page = 64,  // With the image as the attachment.
@@ -39,6 +41,10 @@ enum class MessageKind : io::MessageType {
 };
 
 enum class RequestId : uint64_t {};
+
+// A store that has doubts sends an empty `data` with this number before each answer to read_page or
+// read_versions. The primary asks one of those every second.
+inline constexpr RequestId news_of_doubts{UINT64_MAX - 1};
 
 struct PageRequest {
   PageId page;

@@ -113,6 +113,7 @@ void PageStore::start(RedoSource& source) {
   tasks_.spawn([this] { checkpointer_.run(); });
   tasks_.spawn([this] { report_stalls(); });
   tasks_.spawn([this] { repairer_.run(); });
+  tasks_.spawn([this] { table_->doubts.judge_replaced_pages(*file_); });
   tasks_.spawn([this] { copier_.run(); });
   tasks_.spawn([this, &source] {
     const auto check = [&] { return check_files(options_, *file_, checkpointer_, source); };

@@ -47,6 +47,7 @@ Result<std::unique_ptr<Engine>> Engine::open_to_read(io::Environment& environmen
 Status Engine::open_parts(io::Environment& environment, const EngineOptions& options, io::Deadline deadline) {
   ASSIGN_OR_RETURN(forest_, btree::Forest::open(environment, pool_, tail_, history_, deadline));
   catalog_ = std::make_unique<Catalog>(*forest_, options.epoch, options.guards_first_tree);
+  doubts_ = std::make_unique<Doubts>(*forest_);
   store_ = std::make_unique<TreeStore>(environment, *forest_, tail_, history_, snapshots_);
   folder_ = std::make_unique<OverlayFolder>(environment, *store_);
   return {};

@@ -19,6 +19,7 @@
 #include "txn/history/spilled_history.h"
 #include "txn/locks/lock_manager.h"
 #include "txn/trees/catalog.h"
+#include "txn/trees/doubts.h"
 #include "txn/trees/overlay_folder.h"
 #include "txn/trees/recent_erasures.h"
 #include "txn/trees/tree_store.h"
@@ -72,6 +73,7 @@ class Engine {
   CacheSpace& cache_space() { return cache_space_; }
   btree::Forest& forest() { return *forest_; }
   Catalog& catalog() { return *catalog_; }
+  Doubts& doubts() { return *doubts_; }
   TreeStore& store() { return *store_; }
   OverlayFolder& folder() { return *folder_; }
   io::TurnBatch<BatchedCommit>& commit_batch() { return commit_batch_; }
@@ -121,6 +123,7 @@ class Engine {
   HotLeafCopier hot_leaf_copier_;
   std::unique_ptr<btree::Forest> forest_;
   std::unique_ptr<Catalog> catalog_;
+  std::unique_ptr<Doubts> doubts_;
   std::unique_ptr<TreeStore> store_;
   std::unique_ptr<OverlayFolder> folder_;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "btree/unproven_leaves.h"
 #include "txn/trees/bulk_writer.h"
 
 namespace spillway::txn {
@@ -12,6 +11,20 @@ namespace {
 bool is_among(Bytes key, std::span<const btree::KeyInterval> intervals) {
   return std::ranges::any_of(intervals,
                              [key](const auto& interval) { return interval.span().contains(key); });
+}
+
+// In order, and with those joined that touch.
+std::vector<btree::KeyInterval> united(std::vector<btree::KeyInterval> intervals) {
+  std::ranges::sort(intervals, {}, &btree::KeyInterval::lower);
+  std::vector<btree::KeyInterval> joined;
+  for (btree::KeyInterval& next : intervals) {
+    if (joined.empty() || (!joined.back().upper.empty() && joined.back().upper < next.lower)) {
+      joined.push_back(std::move(next));
+    } else {
+      joined.back().widen_to(next.span());
+    }
+  }
+  return joined;
 }
 
 }  // namespace
@@ -35,25 +48,40 @@ Status GapPatches::find_gaps(TreeId tree) {
   std::erase_if(entries, [&](const CatalogEntry& entry) { return std::ranges::count(earlier, entry) == 0; });
   if (entries.empty()) entries.push_back({tree, btree::lost_root, false});
 
-  const auto go_on = [this](std::span<const page::Entry>) { return context_.interrupt().check(); };
+  Doubts& record = context_.engine().doubts();
+  ASSIGN_OR_RETURN(const Doubts::Survey survey, record.survey(tree, context_.deadline()));
+  record.note_repair(tree, survey);
+  for (const RecordedDoubt& doubt : survey.doubts) doubts_.push_back(doubt.keys);
+
+  const auto look_at = [this](std::span<const page::Entry> found) {
+    for (const page::Entry& entry : found) doubt_row_of_chunk(entry.key);
+    return context_.interrupt().check();
+  };
   for (const CatalogEntry& entry : entries) {
     ASSIGN_OR_RETURN(
         std::vector<btree::KeyInterval> gaps,
-        btree::read_around_gaps(context_.forest().workshop(), entry.root, go_on, context_.deadline()));
-    ASSIGN_OR_RETURN(
-        std::vector<btree::KeyInterval> unproven,
-        btree::find_unproven_leaves(context_.forest().workshop(), entry.name(), context_.deadline()));
-    if (!gaps.empty() || !unproven.empty())
-      damaged_.push_back({entry.name(), std::move(gaps), std::move(unproven)});
+        btree::read_around_gaps(context_.forest().workshop(), entry.root, look_at, context_.deadline()));
+    if (!gaps.empty() || !doubts_.empty()) damaged_.push_back({entry.name(), std::move(gaps)});
   }
   return {};
+}
+
+void GapPatches::doubt_row_of_chunk(Bytes stored_key) {
+  if (!stored_key.starts_with(chunk_prefix) || !is_among(stored_key, doubts_)) return;
+  Decoder in(stored_key.substr(chunk_prefix.size()));
+  std::string row;
+  make_row_key(in.get_raw(in.get<uint16_t>()), row);
+  if (in.ok() && !is_among(row, doubts_)) doubts_.push_back({row, row + '\0'});
 }
 
 Status GapPatches::fill() {
   ASSIGN_OR_RETURN(const std::string strays,
                    context_.engine().catalog().read_note(Note::strays_freed, context_.deadline()));
   for (Damage& damage : damaged_) RETURN_IF_ERROR(fill(damage, strays == upgrade_done));
-  for (const btree::KeyInterval& loss : losses_) report(loss);
+  // Whether a cache has a leaf must not change what is named, or the operator's consent would not cover it.
+  doubts_.insert(doubts_.end(), losses_.begin(), losses_.end());
+  doubts_ = united(std::move(doubts_));
+  for (const btree::KeyInterval& doubt : doubts_) report(doubt);
   return {};
 }
 
@@ -62,31 +90,18 @@ Status GapPatches::fill(Damage& damage, bool were_strays_freed) {
   BulkWriter writer(context_.store(), damage.patch, Erasures::keep, context_.interrupt());
   const auto write = [&](std::span<const page::Entry> entries) {
     for (const page::Entry& entry : entries) {
-      if (report_.keeps_doubtful_rows || !is_among(entry.key, damage.unproven))
-        writer.add(entry.key, entry.value);
+      if (report_.keeps_doubtful_rows || !is_among(entry.key, doubts_)) writer.add(entry.key, entry.value);
     }
     return writer.flush();
   };
   const btree::SalvageRules rules{
       .adopts_strays = were_strays_freed || damage.tree.generation != page::Generation{},
       .keeps_doubtful_entries = report_.keeps_doubtful_rows};
-  ASSIGN_OR_RETURN(std::vector<btree::KeyInterval> losses,
+  ASSIGN_OR_RETURN(const std::vector<btree::KeyInterval> losses,
                    btree::salvage_gaps(context_.forest().workshop(), damage.tree, damage.gaps, rules, write,
                                        context_.deadline()));
-  for (const btree::KeyInterval& leaf : damage.unproven) {
-    if (!report_.keeps_doubtful_rows) damage.gaps.push_back(leaf);
-    losses.push_back(leaf);
-  }
-  // Whether a cache has a leaf must not change what is named, or the operator's consent would not cover it.
-  std::ranges::sort(losses, {}, &btree::KeyInterval::lower);
-  const size_t first = losses_.size();
-  for (btree::KeyInterval& loss : losses) {
-    if (losses_.size() == first || (!losses_.back().upper.empty() && losses_.back().upper < loss.lower)) {
-      losses_.push_back(std::move(loss));
-    } else if (!losses_.back().upper.empty() && loss.span().is_below_upper(losses_.back().upper)) {
-      losses_.back().upper = std::move(loss.upper);
-    }
-  }
+  losses_.insert(losses_.end(), losses.begin(), losses.end());
+  if (!report_.keeps_doubtful_rows) damage.gaps.insert(damage.gaps.end(), doubts_.begin(), doubts_.end());
   return {};
 }
 
@@ -133,7 +148,7 @@ Result<bool> GapPatches::gather_chunks(Bytes key, std::string& value, FindChunk 
     return found.exists;
   };
   bool is_whole = true;
-  if (std::string buffer; is_among(make_row_key(key, buffer), losses_)) {
+  if (std::string buffer; is_among(make_row_key(key, buffer), doubts_)) {
     ASSIGN_OR_RETURN(is_whole, are_chunks_of_one_version(key, value, read_chunk));
     is_whole &= report_.keeps_rows_without_checksums || !lacks_a_checksum(value);
   }

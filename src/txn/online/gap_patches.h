@@ -5,8 +5,9 @@
 //        page, as on a memory node that was away when the gap was found.
 //   GP3. A long row is left out if one of its chunks is missing or doubtful, or if the row is doubtful and
 //        cannot vouch for its chunks. It might be a mix of two versions.
-//   GP4. The keys of a leaf that has failed a proof are doubtful even where a cache still serves them. They are
-//        kept as statements read them now, or else become a gap that stays empty.
+//   GP4. The keys in the record of doubts (txn/trees/doubts.h) are doubtful even where a cache serves them. They
+//        are kept as statements read them now, or else become a gap that stays empty. A chunk among them makes
+//        its row doubtful.
 #pragma once
 
 #include <string>
@@ -43,17 +44,18 @@ class GapPatches {
   struct Damage {
     btree::TreeName tree;
     std::vector<btree::KeyInterval> gaps;
-    std::vector<btree::KeyInterval> unproven;  // GP4.
     RootId patch = no_root;
   };
 
+  void doubt_row_of_chunk(Bytes stored_key);
   Status fill(Damage& damage, bool were_strays_freed);
   void report(const btree::KeyInterval& loss);
 
   Context& context_;
   std::vector<Damage> damaged_;
-  std::vector<btree::KeyInterval> losses_;
-  Latch latch_;  // For the unreadable rows of the report.
+  std::vector<btree::KeyInterval> doubts_;  // GP4.
+  std::vector<btree::KeyInterval> losses_;  // The keys of gaps that have no sound leaf.
+  Latch latch_;                             // For the unreadable rows of the report.
   Salvage& report_;
 };
 

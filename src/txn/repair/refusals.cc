@@ -48,12 +48,6 @@ Result<std::vector<Refusal>> read_refusals(Engine& engine, io::Deadline deadline
 }
 
 bool all_lie_within(page::KeySpan fences, const Salvage& losses) {
-  const auto holds_range = [fences](const Salvage::Range& range) {
-    std::string lower;
-    std::string upper;
-    const page::KeySpan rows = make_row_span({range.begin, range.end}, lower, upper);
-    return rows.intersection(fences) == rows;
-  };
   const auto holds_part_of_row = [fences](const std::string& key) {
     ChunkKeys chunks(key);
     const std::string first_chunk(chunks.key(0));
@@ -61,14 +55,26 @@ bool all_lie_within(page::KeySpan fences, const Salvage& losses) {
     return fences.contains(make_row_key(key, buffer)) ||
            !fences.intersection({first_chunk, chunks.end()}).is_empty();
   };
+  const auto holds_range = [&](const Salvage::Range& range) {
+    if (range.end == range.begin + '\0') return holds_part_of_row(range.begin);
+    std::string lower;
+    std::string upper;
+    const page::KeySpan rows = make_row_span({range.begin, range.end}, lower, upper);
+    return rows.intersection(fences) == rows;
+  };
   return std::ranges::all_of(losses.doubtful_ranges, holds_range) &&
          std::ranges::all_of(losses.unreadable_rows, holds_part_of_row);
 }
 
 Result<bool> are_all_of_page(Engine& engine, TreeId tree, const Salvage& losses, PageId id,
                              io::Deadline deadline) {
+  ASSIGN_OR_RETURN(const std::vector<RecordedDoubt> doubts, engine.doubts().list(deadline));
+  for (const RecordedDoubt& doubt : doubts) {
+    if (doubt.tree == tree && doubt.page == id && all_lie_within(doubt.keys.span(), losses)) return true;
+  }
   const auto page = std::make_unique<page::Page>();
-  RETURN_IF_ERROR(btree::read_best_copy(engine.forest().workshop(), id, *page, deadline));
+  if (const Status read = btree::read_best_copy(engine.forest().workshop(), id, *page, deadline); !read.ok())
+    return read.is(Code::not_found) ? Result<bool>(false) : read;
   ASSIGN_OR_RETURN(const std::vector<CatalogEntry> entries,
                    read_entries(engine.forest(), {base_key(tree), end_of_entries(tree)}, max_lsn, deadline));
   // A page that has missed its format has neither a name nor fences. Only a root's keys are known then.

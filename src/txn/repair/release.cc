@@ -127,9 +127,53 @@ Result<std::string> judge_list(btree::Forest& forest, PageId id, std::span<const
 // Copies that were made from the database, as through the change feed, may have what it is about to lose.
 Status note_unproven_release(btree::Forest& forest, btree::TreeName tree, Contents& contents) {
   const std::string mark = fmt::to_string(raw(forest.workshop().tail.end()));
-  if (tree.root != catalog_root) return write_note(forest, Note::unproven_release, mark, unhurried);
-  for (const auto& [key, value] : entries_of_note(Note::unproven_release, mark)) contents[key] = value;
+  const bool is_list = tree.root == catalog_root;
+  for (const Note note : {Note::unproven_release, note_that_settles(is_list ? list_of_trees : first_tree)}) {
+    if (!is_list) {
+      RETURN_IF_ERROR(write_note(forest, note, mark, unhurried));
+      continue;
+    }
+    for (const auto& [key, value] : entries_of_note(note, mark)) contents[key] = value;
+  }
   return {};
+}
+
+Status refusal_of_cached_leaf(PageId id) {
+  return refusal(
+      id,
+      "the catalog or the list of trees. That can still be read, but the primary's memory may have "
+      "damaged a definition, a user's rights or a sequence there",
+      true);
+}
+
+Result<Release> take_as_it_is(btree::Forest& forest, TreeId tree) {
+  const std::string mark = fmt::to_string(raw(forest.workshop().tail.end()));
+  return once_durable(forest, write_note(forest, note_that_settles(tree), mark, unhurried), taken_as_it_is);
+}
+
+// For a quarantined page of the list of trees or of the first tree.
+Result<Release> release_from_cache(btree::Forest& forest, TreeId tree, PageId id, bool is_proof_waived) {
+  const auto page = std::make_unique<page::Page>();
+  RETURN_IF_ERROR(btree::read_best_copy(forest.workshop(), id, *page, unhurried));
+  if (page->is_quarantined()) return Release{needs_no_engine};
+  if (page->is_leaf() && !is_proof_waived) return refusal_of_cached_leaf(id);
+  const Status rewritten = btree::rewrite_sound_copy(forest.workshop(), id, unhurried);
+  if (rewritten.is(Code::corrupt)) return Release{needs_no_engine};
+  if (rewritten.ok() && page->is_leaf()) return take_as_it_is(forest, tree);
+  return once_durable(forest, rewritten, rebuilt);
+}
+
+// RL4. Nothing if the record does not have that page.
+Result<std::optional<Release>> release_by_record(Engine& engine, PageId id, bool is_proof_waived) {
+  RETURN_IF_ERROR(engine.doubts().collect(page::StoreChoice::all, io::after(patience_with_log)));
+  ASSIGN_OR_RETURN(const std::vector<RecordedDoubt> doubts,
+                   engine.doubts().list(io::after(patience_with_log)));
+  const auto doubt = std::ranges::find(doubts, id, &RecordedDoubt::page);
+  if (doubt == doubts.end()) return std::optional<Release>();
+  if (doubt->tree > first_tree) return std::optional(Release{needs_new_tree, doubt->tree});
+  if (!is_proof_waived) return refusal_of_cached_leaf(id);
+  ASSIGN_OR_RETURN(const Release taken, take_as_it_is(engine.forest(), doubt->tree));
+  return std::optional(taken);
 }
 
 Result<Release> release_in_forest(btree::Forest& forest, PageId id, bool is_proof_waived) {
@@ -170,13 +214,18 @@ Status free_all_strays(Engine& engine) {
   return await_log(engine.forest());
 }
 
-Result<Release> release_with_engine(Engine& engine, PageId id) {
+Result<Release> release_with_engine(Engine& engine, PageId id, bool is_proof_waived) {
   btree::Forest& forest = engine.forest();
   ASSIGN_OR_RETURN(const bool is_needed, btree::is_quarantined(forest.workshop(), id, unhurried));
   if (Allocator::is_own_page(id)) {
     if (!is_needed) return not_quarantined(id);
     ASSIGN_OR_RETURN(const std::vector<CatalogEntry> entries, read_entries(forest, {}, max_lsn, unhurried));
     return once_durable(forest, rebuild_allocator_page(forest, id, entries), rebuilt);
+  }
+
+  if (!is_needed) {
+    ASSIGN_OR_RETURN(const std::optional<Release> release, release_by_record(engine, id, is_proof_waived));
+    if (release) return *release;
   }
 
   ASSIGN_OR_RETURN(const btree::Strays strays, find_strays(forest, id));
@@ -203,8 +252,7 @@ Result<Release> release_with_engine(Engine& engine, PageId id) {
     if (entry == entries.end()) return Release{discarded};
     if (entry->tree != first_tree) return Release{needs_new_tree, entry->tree};
   }
-  const Status rewritten = btree::rewrite_sound_copy(forest.workshop(), id, unhurried);
-  return rewritten.is(Code::corrupt) ? Release{needs_no_engine} : once_durable(forest, rewritten, rebuilt);
+  return release_from_cache(forest, root == catalog_root ? list_of_trees : first_tree, id, is_proof_waived);
 }
 
 Result<Release> release_without_engine(io::Environment& environment, log::Tail& tail, pool::BufferPool& pool,

@@ -5,8 +5,9 @@
 //   Tree id (8, big-endian)         The root (4) and the generation (8) of its base. Before 0.3.0, only the
 //                                   root
 //   Tree id, an overlay's root (4)  The overlay's generation (8). Before 0.3.0, nothing
-//   Zero (8), f                     The list's format, 2
+//   Zero (8), f                     The list's format: 3, or 2 if no note has been written since 0.5.0
 //   Zero, i                         In a restored cluster, the upper half of the latest tree ids (4)
+//   Zero, x, ...                    A doubt (doubts.cc)
 //   Zero, s                         done, once no page of generation zero is outside its tree
 //   Zero, r                         The tree id and the key up to which the upgrade has compared tables and
 //                                   indexes, or done
@@ -28,9 +29,8 @@
 namespace spillway::txn {
 namespace {
 
-constexpr Bytes present_format = "2";
-
-std::string note_key(Note note) { return base_key(TreeId{}) + static_cast<char>(note); }
+constexpr Bytes present_format = "3";
+constexpr Bytes format_without_doubts = "2";
 
 // Trees come and go meanwhile, so it judges only entries that are there both before and after the listing.
 Result<std::set<CatalogEntry>> find_entries_without_own_root(btree::Forest& forest, io::Deadline deadline) {
@@ -63,6 +63,7 @@ Status check_entries(const std::vector<CatalogEntry>& entries) {
 
 }  // namespace
 
+std::string note_key(Note note) { return base_key(TreeId{}) + static_cast<char>(note); }
 std::string base_key(TreeId tree) { return std::string(bytes_of(big_endian(raw(tree)))); }
 std::string overlay_key(TreeId tree, RootId overlay) { return base_key(tree).append(bytes_of(overlay)); }
 std::string end_of_entries(TreeId tree) { return base_key(TreeId{raw(tree) + 1}); }
@@ -105,7 +106,7 @@ Result<Catalog::Recovered> Catalog::recover(io::Deadline deadline) {
   // Or a forged entry could put any tree in the first one's place.
   forest_.guard_tree(catalog_root);
   ASSIGN_OR_RETURN(const std::string format, read_note(Note::format, deadline));
-  if (!format.empty() && format != present_format)
+  if (!format.empty() && format != present_format && format != format_without_doubts)
     return error(Code::corrupt, "the list of trees has the format of a later version of Spillway");
   ASSIGN_OR_RETURN(std::vector<CatalogEntry> entries, read_entries(forest_, {}, max_lsn, deadline));
   if (entries.empty() && format.empty()) {
@@ -175,10 +176,13 @@ std::map<std::string, std::string> entries_of_note(Note note, Bytes text) {
 }
 
 Status write_note(btree::Forest& forest, Note note, Bytes text, io::Deadline deadline) {
-  const std::map<std::string, std::string> entries = entries_of_note(note, text);
-  std::vector<btree::Mutation> mutations;
-  mutations.reserve(entries.size());
-  for (const auto& [key, value] : entries) mutations.push_back({catalog_root, key, value});
+  return write_entry_of_notes(forest, note_key(note), text, deadline);
+}
+
+Status write_entry_of_notes(btree::Forest& forest, Bytes key, Bytes value, io::Deadline deadline) {
+  const std::string format_key = note_key(Note::format);
+  const std::array<btree::Mutation, 2> mutations{
+      {{catalog_root, format_key, present_format}, {catalog_root, key, value}}};
   return forest.apply(mutations, deadline).status();
 }
 

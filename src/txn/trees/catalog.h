@@ -52,10 +52,16 @@ enum class Note : char {
   strays_freed = 's',      // It ends as `upgrade_done`.
   refusals = 'n',          // See txn/repair/refusals.h.
   unproven_release = 'u',  // It changes whenever a leaf is taken without proof (RL3 in txn/repair/release.h).
+  // Where the log ended when the operator last took a leaf of that tree as it was. See txn/trees/doubts.h, whose
+  // entries have the letter x.
+  list_settled = 'l',
+  first_tree_settled = 't',
 };
+std::string note_key(Note note);
 // The entries of the list of trees that hold a note.
 std::map<std::string, std::string> entries_of_note(Note note, Bytes text);
 Status write_note(btree::Forest& forest, Note note, Bytes text, io::Deadline deadline);
+Status write_entry_of_notes(btree::Forest& forest, Bytes key, Bytes value, io::Deadline deadline);
 inline constexpr Bytes upgrade_done = "done";
 inline constexpr Bytes indexes_current = "0.5.0";
 

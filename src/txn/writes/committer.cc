@@ -202,6 +202,7 @@ void Committer::announce_changes(Mutations& mutations) {
     if (change.overlay != no_root) {
       const Bytes generation = catalog_bytes_.copy(context_.engine().catalog().overlay_value(change.overlay));
       mutations.push_back({catalog_root, key_of(change.overlay), generation});
+      context_.engine().doubts().note_overlay(change.overlay, tree.id());
     }
     for (const RootId overlay : change.withdrawn_overlays) {
       mutations.push_back({catalog_root, key_of(overlay), std::nullopt});
