@@ -10,7 +10,7 @@ from harness import eventually
 from harness.machines import DATABASE, ETCD, KEEPERS, Machines, create_cluster
 from harness.operators_word import confirm, restart_on_trust
 from operations.test_names import insist, wait_until_known
-from security.test_known_keepers import STANDBY, await_memory, recorded_keepers, start_successor, wait_for_words
+from security.test_known_keepers import STANDBY, await_memory, recorded_keepers, replace, start_successor, wait_for_words
 
 pytestmark = pytest.mark.slow
 
@@ -150,3 +150,37 @@ def test_a_store_that_comes_back_stops_it_and_keeps_its_pages(bare_machines, cap
     assert machines.sql("SELECT id FROM entry") == [(1,)]
     assert store.poll() is None
     assert "empty it, if the others" not in capfd.readouterr().err
+
+
+def test_a_store_outlasts_a_copy_of_the_first_keepers_that_leads_beside_its_own(bare_machines, capfd):
+    """Its --keepers still names them, and the operator has vouched for every one."""
+    machines, present = bare_machines, (4, 5, 6)
+    create_cluster(machines, (STORE,))
+    machines.start_database_node(STANDBY)
+    await_memory(machines, STANDBY, KEEPERS)
+    eventually(lambda: [node["state"] for node in machines.status()["nodes"]] == ["up"] * 6, tolerate=ValueError)
+    machines.kill(STANDBY)
+    for number in KEEPERS:
+        machines.kill(number)
+        shutil.copytree(machines.disk(number), machines.directory / f"old-{number}")
+    for number in KEEPERS:
+        machines.start("storage", number)
+    for leaving, joining in zip(KEEPERS, present, strict=True):
+        replace(machines, leaving, joining)
+    machines.sql("INSERT INTO entry VALUES (1, '')")
+    eventually(lambda: b"127.0.2.3" not in (machines.disk(STORE) / "keepers").read_bytes())
+
+    machines.kill(DATABASE, ETCD)
+    capfd.readouterr()
+    for number in KEEPERS:
+        shutil.rmtree(machines.disk(number))
+        (machines.directory / f"old-{number}").rename(machines.disk(number))
+    restart_on_trust(machines, *KEEPERS)
+    machines.start_database_node(STANDBY)
+    assert "empty it, if" not in wait_for_words(capfd, "empty it, if", "so keep them")
+
+    machines.kill(STANDBY, *KEEPERS)
+    machines.start_etcd()
+    machines.start_database_node(DATABASE)
+    assert machines.sql("SELECT id FROM entry") == [(1,)]
+    eventually(lambda: [node["state"] for node in machines.status()["nodes"] if node["name"].endswith(f".{STORE}")] == ["up"])
