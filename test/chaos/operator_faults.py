@@ -14,16 +14,17 @@ from pathlib import Path
 from . import lists
 from .connection import Connection, Lost, Refused
 from .crossed_faults import within
-from .faults import killed
+from .faults import frozen, killed
 from .lasting_faults import LastingFaults
 from .rig import CLIENT_PORT, NODE_PORT, READ_PORT
 
 _PRIVATE_PORTS = {CLIENT_PORT: CLIENT_PORT + 1, READ_PORT: READ_PORT + 1}  # The recording clients do not know these.
+_TIME_FOR_AN_ELECTION_S = 15
 _ARCHIVE_LAG_S = 5  # Far more than is promised, since the machine may be busy.
 
 
 class OperatorFaults(LastingFaults):
-    OPERATORS = ("replace_disks_by_status", "rotate_keepers_through_a_spare")
+    OPERATORS = ("replace_disks_by_status", "rotate_keepers_through_a_spare", "start_former_keepers")
     OPERATORS_WITHOUT_ARCHIVE = ("restore_twice",)  # It ends the history that the run's own archive is of.
     ONLY_WHEN_WHOLE = (*LastingFaults.ONLY_WHEN_WHOLE, *OPERATORS, *OPERATORS_WITHOUT_ARCHIVE)
 
@@ -64,6 +65,40 @@ class OperatorFaults(LastingFaults):
                     self._trial.demand_commit("the standby reaches all keepers")
                 within(60, rig.leader, pause_s=0.1)
             rig.retire(spare)
+        yield
+
+    @contextmanager
+    def start_former_keepers(self):
+        """Most keepers are replaced. After a power cut the first ones start on old disks, beside database nodes whose rosters lack the
+        newcomers. Those and etcd come last. Fewer than half of the present keepers have an old disk."""
+        rig = self._rig
+        if self.damaged or not self._await_health():
+            yield
+            return
+        first, leaving = list(rig.storage), rig.storage[:rig.majority()]
+        paths = [node.command[node.command.index("--dir") + 1] / "roster.json" for node in rig.databases]
+        rosters = {path: path.read_bytes() for path in paths}
+        with frozen(*first):
+            time.sleep(0.2)  # For the writes that the kernel already has.
+            for node in first:
+                node.disk.take_copy()
+        for old in leaving:
+            new = rig.add_keeper()
+            new.start()
+            if not self._succeeded("not replaced", self._replace(old, new)):
+                raise RuntimeError(f"{old.name} was not replaced")
+            rig.exchange_keeper(old, new)
+        self._trial.demand_commit()
+        with killed(*(node for node in rig.nodes if node not in leaving)):
+            with killed(*first, *rig.databases):
+                for node in first:
+                    node.disk.roll_back()
+                for path, roster in rosters.items():
+                    path.write_bytes(roster)
+            if within(_TIME_FOR_AN_ELECTION_S, rig.leader, pause_s=0.5):
+                self._trial.fail("two logs", "the former keepers have elected a primary")
+            for node in leaving:
+                rig.retire(node)
         yield
 
     @contextmanager
