@@ -128,8 +128,15 @@ TEST(ArchiveEnd, LogThatOneKeeperHeldAndTheNextPrimaryCutOffIsNot) {
     EXPECT_EQ(must(restore_what_there_is(story)), acknowledged);
 
     must(story.back_up_at_rest({.location = "/backups/second"}));
-    must(story.tool().run(
-        [&] { return expire_backups(story.tool(), {"/backups", whole_archive.archive}, quietly); }));
+    ExpiryOptions options{"/backups", whole_archive.archive};
+    const auto expire = [&] {
+      return must(story.tool().run([&] { return expire_backups(story.tool(), options, quietly); }));
+    };
+    // A simulated directory has no birth, so only the operator can say that the first backup is gone (RC5).
+    const ExpiryReport report = expire();
+    ASSERT_EQ(report.missing_backups.size(), 1);
+    options.forgotten.insert(report.missing_backups.front().copy());
+    expire();
     EXPECT_THAT(files_with(story, ".tail"), IsEmpty());
   });
 }
