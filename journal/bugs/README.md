@@ -779,3 +779,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [A standby crashed when its readers met rows that were changing](standby-dropped-a-pinned-slice.md) |
 |  | [A switchover failed short transactions that were chained, or that waited for a second connection](switchover-failed-short-transactions.md) |
 |  | [Without a storage majority, requests in flight each waited 3.9 s in turn](txn-requests-in-flight-waited-in-turn.md) |
+|  | [`release-page` kept a value that was computed from damage, and said that no row was lost](repair-kept-a-computed-value.md) |
+|  | [A repair that was interrupted after its commit never named the rows that it had deleted](repair-report-was-lost.md) |
+|  | [`--accept-loss` ignored a partition's bounds, and could not call a rule's function](repair-rules-of-kept-rows.md) |
+|  | [An update that the stores had skipped was lost with the last cache (narrowed, still open)](repair-skipped-update-was-lost.md) |
+|  | [Plain writes ended a quarantine, and `repair-table` called a doubtful table whole](repair-writes-erased-the-evidence.md) |

@@ -6,9 +6,12 @@
 
 **Cause:** An index takes in the body with the built-in function. Only `CREATE INDEX` asked whether the name means an overload, but the answer changes with every new or renamed function and with the search path.
 
-**Fix:** The question is asked where a write is planned, with that statement's path. A unique index that would compute another key then takes no new one (`0A000`), while deletes and other updates go on.
-`CREATE FUNCTION` refuses an overload that would bring a table into that state under its own session's path, so that the usual case fails at the cause.
+**Fix:** The question is asked where a write is planned, with that statement's path. If the answer is yes, each new key is computed both ways, and a row for which they differ gets `0A000`.
+
+**A wrong guess:** The first fix refused every new key, and the overload itself. The differential tests showed that this refused what works, in PostgreSQL and here: an overload that agrees on the rows that are written.
+
+**What remains:** A row that was written before the overload keeps its old key, as in PostgreSQL.
 
 **Test:** `RuleUpgrade.AUniqueIndexTakesNoKeyThatItsDefinitionWouldComputeOtherwise`.
 
-**Cost:** Planning a write binds the body of each function in a unique index once more. A table that is in this state today refuses new keys until the overload is renamed or the index is defined otherwise.
+**Cost:** Planning a write binds the body of each function in a unique index once more.

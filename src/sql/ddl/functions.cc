@@ -12,13 +12,11 @@
 #include "sql/ddl/lookup.h"
 #include "sql/executor/plan.h"
 #include "sql/executor/session_state.h"
-#include "sql/expression/binding/routine.h"
 #include "sql/parser/set_values.h"
 #include "sql/planner/inlined_calls.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/stored_aggregates.h"
 #include "sql/planner/table_rules.h"
-#include "sql/rows/index_format.h"
 #include "sql/types/codecs/codec.h"
 
 namespace spillway::sql {
@@ -184,24 +182,6 @@ void require_same_entries(const StoredFunction& old, const StoredFunction& funct
   reject(is_used_by_index(*session.catalog.schema(), old), "changing a function that an index uses");
 }
 
-// Its table could take no more rows.
-void require_to_spare_unique_indexes(const StoredFunction& overload, std::shared_ptr<const Schema> before,
-                                     SessionState& session) {
-  if (routines_named(overload.name).empty()) return;
-  Plan caller;
-  caller.schema = session.catalog.schema();
-  caller.search_path = session.search_path();
-  Plan earlier;
-  earlier.schema = std::move(before);
-  earlier.search_path = caller.search_path;
-  for (const Table* table : caller.schema->tables()) {
-    if (caller.schema->holder_of(table->parent)->parent != caller.search_path.database()) continue;
-    for (const Index& index : table->indexes) {
-      if (is_misread(*table, index, caller) && !is_misread(*table, index, earlier)) fail_misread_index(index);
-    }
-  }
-}
-
 // SF2.
 void take_place_of(const StoredFunction& old, StoredFunction& function) {
   if (old.is_procedure != function.is_procedure || old.is_aggregate() != function.is_aggregate())
@@ -259,9 +239,7 @@ std::shared_ptr<const StoredFunction> store_function(StoredFunction function, Ob
   }
   record_dependencies(function);
   const auto stored = std::make_shared<const StoredFunction>(std::move(function));
-  std::shared_ptr<const Schema> before = session.catalog.schema();
   session.catalog.store(stored);
-  require_to_spare_unique_indexes(*stored, std::move(before), session);
   return stored;
 }
 

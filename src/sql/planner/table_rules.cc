@@ -113,6 +113,20 @@ std::vector<const Expression*> checks_of_partition(const Table& partition, const
   return checks;
 }
 
+TableWriter::MisreadIndex plan_both_ways(const Table& table, const Index& index, Planner& planner) {
+  TableWriter::MisreadIndex misread{.index = &index};
+  const auto add = [&](const std::string& text) {
+    if (text.empty()) return;
+    const Expression* const as_defined = bind_over_row(StoredExpression(text).node(), table, planner);
+    misread.parts.push_back({plan_index_expression(text, table, planner.plan()),
+                             planner.fold(planner.note_stored_code(as_defined))});
+  };
+  add(index.predicate);
+  for (const IndexColumn& part : index.columns) add(part.expression);
+  planner.plan().calls_functions = true;
+  return misread;
+}
+
 TableWriter writer_with(const Table& table, std::vector<const Expression*> checks, Planner& planner) {
   std::vector<IndexFormat> indexes;
   indexes.reserve(table.indexes.size());
@@ -126,7 +140,8 @@ TableWriter writer_with(const Table& table, std::vector<const Expression*> check
   }
   TableWriter writer(table, std::move(checks), std::move(indexes));
   for (const Index& index : table.indexes) {
-    if (is_misread(table, index, planner.plan())) writer.refuse_new_keys(index);
+    if (!table.is_partitioned() && is_misread(table, index, planner.plan()))
+      writer.add_misread_index(plan_both_ways(table, index, planner));
   }
   for (Slot position = 0; position < table.columns.size(); ++position) {
     if (!table.columns[position].is_generated) continue;

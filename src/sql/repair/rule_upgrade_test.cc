@@ -178,7 +178,6 @@ TEST(RuleUpgrade, AUniqueIndexTakesNoKeyThatItsDefinitionWouldComputeOtherwise) 
                       "'SELECT pg_catalog.lower(btrim($1))'",
                       name));
     };
-    EXPECT_EQ(define("lower"), "0A000");
     EXPECT_EQ(define("upper"), "CREATE FUNCTION");
     EXPECT_EQ(define("aside.lower"), "CREATE FUNCTION");
     sql.must("INSERT INTO person VALUES ('Cy')");
@@ -186,10 +185,14 @@ TEST(RuleUpgrade, AUniqueIndexTakesNoKeyThatItsDefinitionWouldComputeOtherwise) 
          {"SET LOCAL search_path = public, aside", "ALTER FUNCTION upper(varchar) RENAME TO lower"}) {
       sql.must(
           fmt::format("BEGIN; {}; UPDATE person SET age = 1; DELETE FROM person WHERE name = 'Bob'", change));
+      sql.must("INSERT INTO person VALUES ('Di'), (NULL)");
       EXPECT_EQ(sql("INSERT INTO person VALUES (' ann')"), "0A000") << change;
       sql.must("ROLLBACK");
     }
     sql.must("INSERT INTO person VALUES (' ann')");
+    EXPECT_EQ(define("lower"), "CREATE FUNCTION");
+    EXPECT_EQ(sql("UPDATE person SET name = 'Cy ' WHERE name = 'Bob'"), "0A000");
+    sql.must("UPDATE person SET age = 2");
   });
 }
 

@@ -81,7 +81,7 @@ void fail_misread_index(const Index& index) {
   SqlError error(
       sqlstate::feature_not_supported,
       fmt::format(
-          R"(unique index "{}" computes a built-in function, where its function would call a user's overload)",
+          R"(unique index "{}" would give this row another key than its function does, which calls a user's overload)",
           index.name));
   error.hint = "Give the overload another name, or define the index with a function that names pg_catalog.";
   throw SqlError(std::move(error));

@@ -60,11 +60,25 @@ bool TableWriter::leaves_alone(const Expression& check, const Value* old_row, co
   return !reads_column(check, is_touched) && check.depends_on.columns;
 }
 
+void TableWriter::check_key(Execution& execution, const MisreadIndex& misread, const Value* row,
+                            const Value* old_row) const {
+  const Index& index = *misread.index;
+  if (old_row != nullptr && keeps_entry(index, old_row, row)) return;
+  Evaluation evaluate(execution);
+  evaluate.context().row = row;
+  for (const MisreadIndex::Part& part : misread.parts) {
+    const Value value = evaluate(*part.as_indexed);
+    if (!identical(part.as_indexed->type, value, evaluate(*part.as_defined))) fail_misread_index(index);
+    if (!index.predicate.empty() && &part == misread.parts.data() && !value.is_true()) return;
+  }
+}
+
 void TableWriter::check_constraints(Execution& execution, const Value* row, const Value* old_row) const {
   for (const uint16_t column : required_columns_) {
     if (row[column].is_null()) fail_not_null(execution, table_, table_.columns[column], row);
   }
   if (partition_map_ != nullptr && !is_partitioned_) check_bounds(execution, row);
+  for (const MisreadIndex& misread : misread_indexes_) check_key(execution, misread, row, old_row);
   if (checks_.empty()) return;
   Evaluation evaluate(execution);
   evaluate.context().row = row;
@@ -288,7 +302,6 @@ std::pair<Bytes, Bytes> TableWriter::entry_in(const Index& index, const Value* r
     return {buffers.key, buffers.value};
   }
   if (!index.is_sound && index.is_unique()) fail_invalid_index(table_, index);
-  if (std::ranges::count(misread_indexes_, &index) > 0) fail_misread_index(index);
   format_of(index).encode(row, buffers.key, buffers.index_key);
   return {buffers.index_key, index_value(index, buffers.key)};
 }

@@ -59,8 +59,16 @@ class TableWriter {
     has_generated_ = true;
   }
   std::span<const Assignment> generated_columns() const { return generated_; }
-  // While the statement is planned. The index computes other keys than its definition gives, so it takes no new one.
-  void refuse_new_keys(const Index& index) { misread_indexes_.push_back(&index); }
+  // While the statement is planned. It takes only rows for which the two ways give the same.
+  struct MisreadIndex {
+    struct Part {
+      const Expression* as_indexed;
+      const Expression* as_defined;
+    };
+    const Index* index;
+    std::vector<Part> parts;  // The predicate comes first, if there is one.
+  };
+  void add_misread_index(MisreadIndex index) { misread_indexes_.push_back(std::move(index)); }
   void publish_as(std::shared_ptr<const PublishedTable> published) { published_ = std::move(published); }
   bool is_published() const { return published_ && published_->is_in_a_publication(); }
   const IndexFormat& format_of(const Index& index) const { return indexes_[&index - table_.indexes.data()]; }
@@ -131,6 +139,8 @@ class TableWriter {
   const Value* as_triggers_see(Execution& execution, const Value* old_row, Arena& arena) const;
   bool passes_triggers(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
                        Arena& arena) const;
+  void check_key(Execution& execution, const MisreadIndex& misread, const Value* row,
+                 const Value* old_row) const;
   void check_bounds(Execution& execution, const Value* row) const;
   bool partition_admits(Execution& execution, TriggerEvent event, const Value* old_row, Value* new_row,
                         Arena& arena) const;
@@ -158,7 +168,7 @@ class TableWriter {
   std::vector<IndexFormat> indexes_;
   std::vector<std::vector<uint16_t>> columns_of_indexes_;  // Those that each one's entries depend on.
   std::vector<std::pair<TriggerEvent, const Index*>> random_indexes_;
-  std::vector<const Index*> misread_indexes_;
+  std::vector<MisreadIndex> misread_indexes_;
   TableReferences references_;
   std::vector<bool> touched_columns_;
   PartSet unchanged_parts_ = 0;
