@@ -6,7 +6,7 @@
 
 **Cause:** Any digit, a colon and two digits counted as a time.
 
-**Fix:** A time counts only where no host can be meant: alone, or after a date, an underscore or a space.
+**Fix:** A time counts only where no host can be meant: alone, or after a date or a space. An underscore counted too at first, until an independent test of this fix showed `nas_1:22/daily` (safe-4).
 
 **Test:** `Location.*`. It had `monday-9:30/full` among the directories. Nothing tells that from `nas-9:22/full`, so it now takes `./`.
 

@@ -23,3 +23,11 @@ If one change commits in the microseconds between a statement's look at the sche
 **Tests:** `test/differential/test_dumps_beside_migrations.py` compares the dump, byte for byte, with one from before each of 14 migrations. `SnapshotSchema.*` has the rules.
 
 **Cost:** A transaction with a snapshot keeps one old schema while it lasts. A report that has imported a snapshot no longer follows a renamed or dropped column. A statement has two more branches.
+
+## What an independent test of this fix found
+
+- **A dropped object was described without its owner and grants** (safe-1), which made it the administrator's. So a dump could give everybody a SECURITY DEFINER function that ran as the superuser. The fix had caused this.
+  The catalog now keeps the last list of a dropped object while some schema has that object, and the description fails with `40001` if there is none. Failing always would have hit every reader of the catalog in a long transaction.
+- **A sequence was read by its present name** (safe-2), so a dump had another one's counter. That read now gets `40001`, as a table's does.
+
+`test/clients/test_dump_of_replaced_objects.py` shows both.

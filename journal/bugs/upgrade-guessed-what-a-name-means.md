@@ -18,3 +18,8 @@ The work that was set aside made the *use* of such a name an error. That stops p
 **Tests:** `NameUpgrade.*`. The former test expected a name to be bound to `public.numbers` although a third schema had a namesake, which was the bug.
 
 **Cost:** A statement that renames or drops something reads the strings of the database's definitions. Each new primary does so once, in the background.
+
+## What an independent test of this fix found
+
+More names stay unbound than before, and a dump wrote each as a bare literal, which a restore looks up at once and without a search path (safe-3). Such a name is now shown as cast from text, which means what it meant.
+A name in an array is still written bare. The guard also kept a table's indexes from being dropped, since it asked for all of the table's names, and now asks only for the one in the literal.

@@ -15,6 +15,7 @@
 
 #include "base/memory_budget.h"
 #include "sql/catalog/counter.h"
+#include "sql/catalog/dropped_acls.h"
 #include "sql/catalog/progress.h"
 #include "sql/catalog/revocations.h"
 #include "sql/catalog/rights.h"
@@ -71,6 +72,7 @@ class Catalog {
   TemporaryRegistry& temporaries() { return temporaries_; }
   Revocations& revocations() { return revocations_; }
   ServerDefaults& server_defaults() { return server_defaults_; }
+  DroppedAcls& dropped_acls() { return dropped_acls_; }
   Seal& seal() { return seal_; }
   AuthorityCache& authorities() { return authorities_; }
   Database& database() { return database_; }
@@ -89,6 +91,7 @@ class Catalog {
   BuildRegistry builds_;
   TemporaryRegistry temporaries_;
   Revocations revocations_;
+  DroppedAcls dropped_acls_;
   AuthorityCache authorities_;
   RoleUpgrade role_upgrade_;
   ServerDefaults server_defaults_;

@@ -279,6 +279,23 @@ void CatalogView::require_same_meaning(std::span<const TreeId> tables) const {
   }
 }
 
+void CatalogView::require_kept_name(const Object& sequence) const {
+  if (!knows_old_names_ || !is_past_snapshot() || is_temporary(sequence.id)) return;
+  const Schema& then = *schema_of_snapshot();
+  const Object* const namesake = then.holder_of(sequence.parent, sequence.name);
+  if (namesake == nullptr || namesake->id != sequence.id)
+    fail(error(Code::conflict, R"(the name "{}" has changed its meaning since the snapshot was taken)",
+               sequence.name));
+}
+
+std::optional<Acl> CatalogView::last_acl_if_dropped(const Object& object) const {
+  if (!knows_old_names_ || is_temporary(object.id) || changes_.contains(object.id) ||
+      catalog_.latest().schema->object(object.id))
+    return std::nullopt;
+  if (std::optional<Acl> last = catalog_.dropped_acls().find(object.id)) return last;
+  fail(error(Code::conflict, R"("{}" has been dropped since the snapshot was taken)", object.name));
+}
+
 // Not at the rewrite: one that is simply committed should succeed beside any traffic.
 void CatalogView::require_snapshot_of(std::span<const TreeId> tables) {
   CHECK(!described_);  // A statement would run by an outdated schema.

@@ -19,7 +19,7 @@
 //   V10. A transaction that has its snapshot keeps the partitions that begin to leave. So does a function
 //        that reads through an older view.
 //   V11. The catalog describes the schema of the transaction's snapshot, until the transaction has DDL of its
-//        own. Whoever has read such a description, or has imported a snapshot, gets 40001 for a table whose
+//        own. Whoever has read such a description, or has imported a snapshot, gets 40001 for a table or a sequence whose
 //        names have changed since. Otherwise a dump beside a migration could have the new columns with the
 //        old rows, or one column's values under the name of another.
 #pragma once
@@ -164,6 +164,10 @@ class CatalogView final : public EnumCatalog {
   void note_rewrite(TreeId from, TreeId to);  // V4.
   // V4, V7 and V11: it fails with 40001. The caller has locked the tables.
   void require_snapshot_of(std::span<const TreeId> tables);
+  void require_kept_name(const Object& sequence) const;  // V11.
+  // For an object that the snapshot's schema describes. Its list has gone with it, and an object without one would
+  // pass for the administrator's. Fails with 40001 if nobody has kept the list.
+  std::optional<Acl> last_acl_if_dropped(const Object& object) const;
 
   const ObjectChanges& changes() const { return changes_; }
   void roll_back_to(ObjectChanges changes);

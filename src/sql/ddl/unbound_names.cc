@@ -79,11 +79,13 @@ std::vector<const Object*> meanings_of(const QualifiedName& name, TypeId kind, c
   return found;
 }
 
-// Whether the name would no longer find it.
-bool has_left(const Object& old, const Schema& before, const Schema& now) {
+// Whether that name would no longer find it, or else one of its names, among which are those of a table's indexes.
+bool has_left(const Object& old, const Schema& before, const Schema& now, std::string_view used = {}) {
   const Object* const present = now.holder_of(old.id);
   if (present == nullptr || present->parent != old.parent) return true;
-  const auto is_kept = [&](std::string_view name) { return has_name(*present, name); };
+  const auto is_kept = [&](std::string_view name) {
+    return (!used.empty() && name != used && old.kind() != ObjectKind::function) || has_name(*present, name);
+  };
   if (present != &old && !std::ranges::all_of(old.names(), is_kept)) return true;
   const auto* space = before.find<Namespace>(old.parent);
   return space != nullptr && has_left(*space, before, now);
@@ -159,9 +161,12 @@ void require_unbound_names_to_keep_their_meaning(const Schema& before, const Ses
   for (const Object* holder : now->objects_in(*database)) {
     if (!may_name(*holder, before, *database, is_gone)) continue;
     for (const StoredName& name : all_names_stored_in(*holder, session)) {
-      for (const std::vector<const Object*>& meanings : possible_meanings(name, before, *database)) {
-        if (const auto gone = std::ranges::find_if(meanings, is_gone); gone != meanings.end())
-          fail_for_unbound_name(*holder, name, **gone, *now);
+      std::vector<QualifiedName> names;
+      add_names_in(name.type, name.text, names);
+      for (const QualifiedName& each : names) {
+        for (const Object* meant : meanings_of(each, name.type.id, before, *database)) {
+          if (has_left(*meant, before, *now, each.name)) fail_for_unbound_name(*holder, name, *meant, *now);
+        }
       }
     }
   }

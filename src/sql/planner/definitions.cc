@@ -157,6 +157,13 @@ std::string DefinitionWriter::table_name() const {
   return qualified_name(execution_.schema(), table_.parent, table_.name);
 }
 
+bool is_unbound_name(TypeId kind, std::string_view literal, SessionState& session) try {
+  return kind != TypeId::regrole && !id_in(literal) && session.find_object(kind, literal) >= first_user_oid;
+} catch (const SqlError& error) {
+  if (!error.state.code.starts_with("42") && !error.state.code.starts_with("3F")) throw;
+  return true;
+}
+
 TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
                                       bool keeps_qualifiers) const {
   const Schema& schema = execution_.schema();
@@ -173,6 +180,10 @@ TermPointer DefinitionWriter::analyze(const std::string& stored_text, Type type,
           },
       .name_of_row = table_.find_column(table_.name) ? std::string_view() : table_.name,
       .name_of_object = [&](TypeId kind, std::string_view text) { return object_name(kind, text); },
+      .is_looked_up_late =
+          [&](TypeId kind, std::string_view text) {
+            return is_unbound_name(kind, text, execution_.session());
+          },
       .find_type =
           [&](const ast::TypeName& written) {
             return shown(type_written_as(written, find_user_type(schema, path, written.name)));

@@ -12,6 +12,10 @@
 
 namespace spillway::sql {
 
+// Whether an earlier version has stored the name of a user's object there, which is looked up at each use. It must
+// be shown as cast from text, or a dump would look it up as it is restored, without a search path.
+bool is_unbound_name(TypeId kind, std::string_view literal, SessionState& session);
+
 class DefinitionWriter {
  public:
   // For stored text that this version cannot make sense of. The catalog's relations are computed whole, so

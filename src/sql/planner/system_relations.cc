@@ -102,6 +102,7 @@ PlannedQuery plan_sequence_row(const Sequence& sequence, Planner& planner) {
   const auto fill = [&sequence](Execution& execution, RowSink& sink) {
     const Sequence* latest = execution.session().catalog.use_sequence(sequence.id);
     if (latest == nullptr) fail_undefined_table({.name = sequence.name});
+    execution.session().catalog.require_kept_name(sequence);
     execution.transaction()
         .observe_others();  // A draw shows that the drawer's earlier transactions have ended.
     const CounterPosition position = latest->counter->position_within(latest->range);

@@ -325,6 +325,8 @@ void SessionRights::on_dropped(const Object& object) {
   if (!seal_.is_settled()) return;  // Its id is never used again, and DROP ROLE tidies up.
   const AclKey key = AclKey::of(object);
   or_fail(transaction_.lock_key(first_tree, key.encode()));
+  if (const auto committed = catalog_.catalog().latest().schema->object(object.id))
+    catalog_.catalog().dropped_acls().keep(committed, stored().acl_of(object));
   if (stored().find_acl(key)) store(key, std::nullopt, Revokes::no);
   if (object.kind() != ObjectKind::name_space && object.kind() != ObjectKind::database) return;
   for (const StoredAcl& defaults : stored().default_acls_in(object.id))

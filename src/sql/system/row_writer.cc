@@ -45,8 +45,11 @@ std::vector<const Object*> RowWriter::objects() const {
 }
 
 const Acl& RowWriter::acl_of(const Object& object) {
-  if (!last_acl_ || last_acl_->first != object.id)
-    last_acl_.emplace(object.id, execution_.session().rights.acl_of(object));
+  if (last_acl_ && last_acl_->first == object.id) return last_acl_->second;
+  SessionState& session = execution_.session();
+  // In this order, since the object may be dropped between the two.
+  Acl present = session.rights.acl_of(object);
+  last_acl_.emplace(object.id, session.catalog.last_acl_if_dropped(object).value_or(std::move(present)));
   return last_acl_->second;
 }
 

@@ -11,6 +11,7 @@
 #include "sql/parser/identifiers.h"
 #include "sql/parser/lexer.h"
 #include "sql/parser/splice.h"
+#include "sql/planner/definitions.h"
 #include "sql/planner/views.h"
 
 namespace spillway::sql::system {
@@ -65,6 +66,8 @@ class ViewWriter {
           offset, session_.object_name(kind == kinds_of_names_.end() ? TypeId::regclass : kind->second,
                                        static_cast<uint32_t>(id)));
     }
+    for (const auto& [offset, cast] : late_lookups_)
+      splicer_.replace(offset, splicer_.end_of_name(offset), cast);
     // A relation that has got an alias can no longer be named with its schema.
     for (size_t i = 0; i + 4 < tokens_.size(); ++i) {
       if (!tokens_[i + 1].is('.') || !tokens_[i + 3].is('.') ||
@@ -81,6 +84,18 @@ class ViewWriter {
   }
 
  private:
+  void note_if_unbound(const NameLiteral& name) {
+    if (name.type.is_array || !is_unbound_name(name.type.id, name.text, session_)) return;
+    const auto token =
+        std::ranges::find(tokens_, name.offset, [&](const Token& each) { return offset_of(each); });
+    if (token == tokens_.end()) return;
+    const std::string type = to_string(name.type);
+    if (token != tokens_.begin() && std::prev(token)->is(type))
+      return;  // As in regclass 'name', which takes no expression.
+    late_lookups_[name.offset] =
+        fmt::format("({}::pg_catalog.text)::pg_catalog.{}", quote_literal(name.text), type);
+  }
+
   // The name of a relation with all that belongs to it: TABLE, ONLY and the alias.
   struct Mention {
     size_t begin = 0;
@@ -107,6 +122,7 @@ class ViewWriter {
     planner.view_context().uses = &uses_;
     renames_outputs_ = !std::ranges::equal(bind_query(scope.query(), planner)->columns, view_.columns, {},
                                            &ResultColumn::name, &ViewColumn::name);
+    for (const NameLiteral& name : planner.binder().name_literals()) note_if_unbound(name);
     for (const NameLiteral& name : planner.binder().name_literals())
       kinds_of_names_[name.offset] = name.type.id;
     is_bound_ = true;
@@ -481,6 +497,7 @@ class ViewWriter {
   const StoredView& view_;
   SessionState& session_;
   Splicer splicer_;
+  std::map<uint32_t, std::string> late_lookups_;
   std::vector<Token> tokens_;
   std::set<std::string> names_;  // All that the query mentions.
   bool has_natural_join_ = false;

@@ -22,7 +22,7 @@ std::string normalized(std::string_view path) {
 // As for scp and rsync, a colon before the first slash names a scheme or a host. But backups are often named
 // after their time, as in 2027-01-05T09:30. That counts only where no host can be meant: nas-1:22 is one.
 bool names_scheme_or_host(std::string_view text) {
-  static const std::regex time(R"(([^@:]*[_ ]|[^@:]*\d{4}-?\d\d-?\d\d[T-])?([01]?\d|2[0-3]):[0-5]\d(\D.*)?)");
+  static const std::regex time(R"(([^@:]* |[^@:]*\d{4}-?\d\d-?\d\d[T_-])?([01]?\d|2[0-3]):[0-5]\d(\D.*)?)");
   const std::string first(text.substr(0, std::min<size_t>(text.find('/'), NAME_MAX)));
   return first.find(':') != std::string::npos && !std::regex_match(first, time);
 }

@@ -28,6 +28,7 @@ TEST(Location, AnAddressThatIsNotSupportedIsNoRelativePath) {
                            "10.0.5.11:22/daily",
                            "nas1:27-01-10",
                            "nas-01:22/daily",
+                           "nas_1:22/daily",
                            "my_user@nas-1:22"}) {
     const Status refusal = Location::parse(text).status();
     EXPECT_TRUE(refusal.is(Code::invalid_argument)) << text;
@@ -37,7 +38,7 @@ TEST(Location, AnAddressThatIsNotSupportedIsNoRelativePath) {
 
 TEST(Location, ADirectoryMayStillHaveAColonInItsName) {
   for (const char* text :
-       {"./s3:/x", "/backups/s3:/x", "daily/a:b", "2027-01-05T09:30:00+00:00", "monday_9:30/full",
+       {"./s3:/x", "/backups/s3:/x", "daily/a:b", "2027-01-05T09:30:00+00:00", "2027-01-05_9:30/full",
         "./monday-9:30/full", "09:30", "full-20270105-23:59", "2027-01-05 09:30"}) {
     const Result<Location> location = Location::parse(text);
     ASSERT_TRUE(location.ok()) << text;

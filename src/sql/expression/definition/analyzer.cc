@@ -563,6 +563,9 @@ TermPointer Analyzer::converted(TermPointer term, Type type, bool is_implicit) {
   if (term->kind == collation) {
     return make({collation, type, term->text, {converted(term->arguments[0], type, is_implicit)}});
   }
+  if (term->type.is(unknown) && term->kind == literal && !type.is_array && is_object_reference(type) &&
+      context_.is_looked_up_late(type.id, term->text))
+    return converted(converted(std::move(term), TypeId::text, false), type, false);
   if (term->type.is(unknown) && term->is_literal()) {
     Term typed{.kind = term->kind, .type = type, .type_name = context_.name_of_type(type)};
     if (term->kind == literal && is_object_reference(type.element())) {

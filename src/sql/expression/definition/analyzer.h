@@ -34,6 +34,7 @@ struct DefinitionContext {
   std::string_view name_of_row = {};  // That of the table, unless a column has it too.
   // How an object is to be named, given how a literal of regclass or its kin names it.
   std::function<std::string(TypeId kind, std::string_view written)> name_of_object;
+  std::function<bool(TypeId kind, std::string_view written)> is_looked_up_late;
   std::function<Declared(const ast::TypeName&)> find_type;
   std::function<std::string(Type)> name_of_type;
   // Nothing for a built-in function.
