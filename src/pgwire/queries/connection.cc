@@ -273,6 +273,11 @@ bool Connection::handle(const Message& message) {
     finish_request(nullptr);
     return true;
   }
+  if (skipping_to_sync_ && message.type == 'P') [[unlikely]] {
+    // What was kept of an earlier, refused Parse of that name must not run in this one's place.
+    const std::string_view name = message.body.substr(0, message.body.find('\0'));
+    if (prepared_.is_unannounced(name) || prepared_.skipped_parse(name)) prepared_.deallocate(name);
+  }
   if (skipped_) skipped_->note(message);
   if (skipping_to_sync_) return false;
 

@@ -86,7 +86,7 @@ TEST(QueueTimeout, AStatementWhoseParseWasRefusedMayBeUsedPreparedAgainOrDealloc
     };
     const auto use = [](std::string_view name) { return bind_message("", name) + execute_message(); };
     EXPECT_EQ(answer(parse_message("a", "SELECT 1") + parse_message("b", "SELECT 2") +
-                     parse_message("c", "SELECT 3")),
+                     parse_message("c", "SELECT 3") + parse_message("d", "SELECT 4")),
               "E(ERROR 53000) Z(I)");
     EXPECT_EQ(answer(use("a")), "E(ERROR 53000) Z(I)");
     late.query("SET queue_timeout = 0");
@@ -94,6 +94,8 @@ TEST(QueueTimeout, AStatementWhoseParseWasRefusedMayBeUsedPreparedAgainOrDealloc
     EXPECT_EQ(answer(parse_message("b", "SELECT 7") + use("b")), "1 2 D(7) C(SELECT 1) Z(I)");
     EXPECT_EQ(late.query("DEALLOCATE c"), "C(DEALLOCATE) Z(I)");
     EXPECT_EQ(answer(use("c")), "E(ERROR 26000) Z(I)");
+    EXPECT_EQ(answer(parse_message("", "SELEKT") + parse_message("d", "SELECT 8")), "E(ERROR 42601) Z(I)");
+    EXPECT_EQ(answer(use("d")), "E(ERROR 26000) Z(I)");
   });
 }
 
