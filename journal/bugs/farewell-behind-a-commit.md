@@ -13,12 +13,13 @@ The outcome of a COMMIT ends with its Execute. Each refusal of a resumed session
 
 ## Fix
 
-A stream knows where the completion of its last commit ends. Both ways to say farewell, that of a session and that of a refused one, pass `answer_last_commit`. If the replies end there, it reads the client's Sync and answers it, or else says `08007`.
+A stream knows whether a commit has been made since its last ReadyForQuery. Both ways to say farewell, that of a session and that of a refused one, pass `answer_last_commit`. If so, it reads the client's Sync and answers it, or else says `08007`.
 A `Mark` carries the same fact to the gateway, for its own farewells and for the next primary. During a login the gateway counts one message for each challenge, and is in doubt about anything beyond.
 
 | Option | Why not |
 |---|---|
 | Let the outcome include a Sync that has arrived already | A Sync may come in a later packet, or behind a Flush, so the other way is needed anyway |
+| Note only where the commit's completion ends in the replies. This was built first | A commit that records no replies, as after a SET, has no such offset. That had been taken for too rare to matter, and the test of the fixes met it under load |
 | Send no `Mark` between a commit and its Sync | A commit that records no replies would then get `08007` after a Flush, where it now goes on |
 | Hold a request back until the login has ended. This was built | It costs such a client a round trip, and turns a payment that could have been answered into a failed login. The reported case also expects the payment to run |
 

@@ -364,6 +364,7 @@ void Connection::finish_request(sql::Failure failed) {
   transport_.inbox().shrink(/*has_many_in_flight=*/has_deferred_answers());
   is_amid_request_ = false;
   responder_.end_request();
+  ++requests_ended_;
   transport_.note_progress();
   if (responder_.deferred().is_full()) send_answers();
   if (!transport_.inbox().unread().empty() && !session_.is_in_transaction()) io::UnitOfWork::pause_point();

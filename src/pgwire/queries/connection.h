@@ -31,6 +31,7 @@ class Connection {
   Bytes deferred_replies() const { return responder_.deferred().replies(); }
   bool is_skipping_to_sync() const { return skipping_to_sync_; }
   bool owes_ready() const { return owes_ready_; }
+  uint32_t requests_ended() const { return requests_ended_; }
 
   // Before greet(), for a client whose session was on another connection until now.
   struct Resumed {
@@ -108,6 +109,7 @@ class Connection {
   bool is_amid_request_ = false;  // Some of its messages have been handled.
   bool skipping_to_sync_ = false;
   bool owes_ready_ = false;
+  uint32_t requests_ended_ = 0;
   bool has_left_ = false;
   std::unique_ptr<SkippedMessages> skipped_;  // Only while it skips for a failure that came from outside.
   std::optional<Resumed> resumed_;

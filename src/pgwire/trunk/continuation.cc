@@ -1,5 +1,6 @@
 #include "pgwire/trunk/continuation.h"
 
+#include "pgwire/trunk/farewell.h"
 #include "pgwire/trunk/fields.h"
 #include "pgwire/trunk/outcome.h"
 #include "pgwire/trunk/summary.h"
@@ -90,7 +91,7 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
   continuation.standing.owes_ready &= frame.received == frame.marked;
 
   uint64_t answered = frame.answered;
-  bool has_committed = frame.has_committed && frame.received == frame.marked;
+  bool has_committed = frame.has_committed;
   const std::optional<Outcome> outcome = *row ? Outcome::decode(**row) : std::nullopt;
   if (*row && !outcome) return give_up(frame, "the outcome of its last request cannot be read");
   if (outcome && outcome->session == ticket->session && outcome->answered > answered) {
@@ -108,17 +109,16 @@ sql::Failure catch_up(Stream& stream, const ResumeRequest& request, Continuation
     continuation.values = *values;
     continuation.standing = outcome->standing;
     has_committed = !outcome->standing.owes_ready;
-  } else if (frame.is_copying) {
+  } else if (frame.is_copying && !has_committed) {
     return cannot_go_on("a COPY or a stream of changes was under way");
-  } else if (frame.received > frame.marked && !continuation.standing.is_pinned) {
+  } else if (frame.received > frame.marked && (has_committed || !continuation.standing.is_pinned)) {
     return in_doubt("a part of the replies to its last request had been sent");
   }
   continuation.standing.is_pinned |= frame.kept_from > answered;
   continuation.is_cancelled = frame.cancelled > answered;
   if (has_committed) {  // Even a session that ends must have its Sync answered (FW1).
     if (frame.kept_from > answered) return in_doubt("the rest of a request that has committed is gone");
-    stream.last_commit = {stream.reply_offset(),
-                          continuation.standing.transaction != Standing::Transaction::none};
+    stream.unanswered_commit = commit_before(continuation.standing);
   }
   if (has_committed || !continuation.standing.is_pinned) stream.resume_from(answered);
   if (!continuation.standing.is_pinned) return nullptr;

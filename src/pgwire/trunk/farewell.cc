@@ -17,16 +17,16 @@ bool take_sync(Transport& transport) {
 
 }  // namespace
 
+UnansweredCommit commit_before(const Standing& standing) {
+  if (standing.transaction == Standing::Transaction::implicit) return {};
+  const bool is_idle = standing.transaction == Standing::Transaction::none;
+  return {is_idle ? sql::TransactionStatus::idle : sql::TransactionStatus::failed};
+}
+
 void answer_last_commit(const Stream& stream, Transport& transport, sql::SqlError& farewell) {
-  const uint64_t replied =
-      stream.reply_offset() + transport.backlog().size() + transport.replies().bytes().size();
-  if (replied != stream.last_commit.replied ||
-      farewell.state == sql::sqlstate::transaction_resolution_unknown)
-    return;
-  if (take_sync(transport)) {
-    using enum sql::TransactionStatus;
-    return transport.replies().ready_for_query(stream.last_commit.chains ? failed : idle);
-  }
+  if (!stream.unanswered_commit || farewell.state == sql::sqlstate::transaction_resolution_unknown) return;
+  const std::optional<sql::TransactionStatus> status = stream.unanswered_commit->status_after_sync;
+  if (status && take_sync(transport)) return transport.replies().ready_for_query(*status);
   farewell.state = sql::sqlstate::transaction_resolution_unknown;
   farewell.detail = "The last request has committed a transaction, and the rest of it has not run.";
 }

@@ -53,6 +53,32 @@ TEST(Farewell, ASyncThatComesLateIsAnsweredToo) {
   });
 }
 
+TEST(Farewell, SoItIsBehindACommitThatHasRecordedNoReplies) {
+  for (const char* first : {"SET app.tenant = 7", "SELECT repeat('x', 20000)"}) {
+    with_gateway([&](Scene& scene, TestClient& client) {
+      ask(client, "LISTEN news");
+      client.send(run_message(first) + payment + parse_message("", "SELECT 1") + frame('H'));
+      EXPECT_THAT(client.replies(a_moment), testing::EndsWith("C(COMMIT) 1 silence"));
+      scene.gateway.fail_over();
+      client.send(sync_message);
+      EXPECT_EQ(next_answer(client), "Z(I)");
+      EXPECT_EQ(next_answer(client), "E(FATAL 57P01) closed");
+    });
+  }
+}
+
+TEST(Farewell, ASyncThatWouldHaveMoreToCommitIsNotAnswered) {
+  with_gateway([](Scene& scene, TestClient& client) {
+    ask(client, "LISTEN news");
+    client.send(payment + run_message("INSERT INTO t (n) VALUES (2)") + frame('H'));
+    client.replies(a_moment);
+    scene.gateway.fail_over();
+    client.send(sync_message);
+    EXPECT_EQ(next_answer(client), "E(FATAL 08007) closed");
+    EXPECT_EQ(scene.rows(), "1");
+  });
+}
+
 TEST(Farewell, ARequestThatHasCommittedAndCannotBeFinishedGets08007) {
   with_gateway([](Scene& scene, TestClient& client) {
     ask(client, "LISTEN news");

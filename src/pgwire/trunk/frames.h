@@ -186,7 +186,7 @@ struct Mark {
   uint64_t answered = 0;
   Bytes note{};     // For Resume. It says how the transaction stands, and how far the log had come.
   Bytes changes{};  // For SavedSession::apply(). Usually empty.
-  // The last reply is the completion of a commit, whose request has not ended (FW1 in farewell.h).
+  // The request that is under way has committed a transaction (FW1 in farewell.h).
   bool has_committed = false;
 
   static auto fields(auto& f) { return std::tie(f.stream, f.answered, f.note, f.changes, f.has_committed); }

@@ -189,6 +189,11 @@ void Recorder::note_farewell(sql::SqlError& farewell) {
 void Recorder::note_progress() {
   if (connection_.has_ended()) return;
   served_ = consumed();
+  if (connection_.requests_ended() != request_of_commit_ || connection_.owes_ready()) {
+    stream_.unanswered_commit.reset();
+  } else if (stream_.unanswered_commit) {
+    stream_.unanswered_commit = commit_before(standing());
+  }
   if (!transport_.replies().bytes().empty()) return;  // RC1.
   stream_.note_start_of_work(served_);
   if (!knows_offsets()) return;
@@ -202,7 +207,8 @@ void Recorder::note_progress() {
   for (Change* change : {&of_profile_, &of_unnamed_, &of_sequences_}) {
     if (change->offset == Change::at_next_checkpoint) change->offset = replied;
   }
-  stream_.add_checkpoint({replied, answered, how, std::exchange(next_changes_, {})});
+  stream_.add_checkpoint(
+      {replied, answered, how, std::exchange(next_changes_, {}), stream_.unanswered_commit.has_value()});
 }
 
 void Recorder::note_failure(const sql::SqlError& failure) {
@@ -254,6 +260,8 @@ Bytes Recorder::outcome() {
   const auto refusal = MemoryRefusal::forbidden();
   const Outcome unknown{.session = id_, .answered = consumed()};
   if (session_.answer_of_commit() != nullptr) stream_.note_start_of_work(unknown.answered);
+  stream_.unanswered_commit = UnansweredCommit{};
+  request_of_commit_ = connection_.requests_ended();
   row_.clear();
   if (!write_answer(unknown)) unknown.encode(row_);
   CHECK(row_.size() <= Outcome::max_bytes);
@@ -308,7 +316,6 @@ bool Recorder::write_answer(Outcome outcome) {
     outcome.standing.modes = session_.modes_to_chain(/*commits=*/true);
   }
   outcome.has_lost_unnamed = gateway_may_lack(of_unnamed_);
-  if (!answer->ends_request) stream_.last_commit = {outcome.replied, answer->chains};
   // The gateway may well have the earlier replies, although it has not said so.
   const size_t room = Outcome::max_bytes - Outcome::fixed_bytes - changes.size();
   outcome.summary = end_of_summary(summary_, room);

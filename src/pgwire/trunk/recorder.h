@@ -77,8 +77,9 @@ class Recorder final : private Transport::Observer, private Stream::Owner, priva
   const txn::Outcomes::Hold outcomes_;
   const SessionId id_;
 
-  std::vector<uint64_t> cancels_;  // Where the requests begin that must not run again, in their order.
-  uint64_t served_ = 0;            // The end of a message that was served in full.
+  std::vector<uint64_t> cancels_;   // Where the requests begin that must not run again, in their order.
+  uint64_t served_ = 0;             // The end of a message that was served in full.
+  uint32_t request_of_commit_ = 0;  // How many had ended before the last commit.
 
   SessionValues gathered_;
   std::string next_changes_;  // They lead to `gathered_`, and go with the next checkpoint.

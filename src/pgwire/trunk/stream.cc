@@ -201,7 +201,7 @@ void Stream::send_due_checkpoints() {
                    .answered = last.answered,
                    .note = note,
                    .changes = changes,
-                   .has_committed = last_commit.replied == replied_});
+                   .has_committed = last.has_committed});
   bytes_beyond_room_ += changes.size();
   if (!changes.empty()) owner_->on_changes_sent(is_with_reply ? replied_ : replied_ + 1);
   checkpoints_.erase(checkpoints_.begin(), end);

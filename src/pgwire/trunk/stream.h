@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,12 +34,13 @@ struct Checkpoint {
   uint64_t answered = 0;
   uint16_t standing = 0;
   std::string changes;
+  bool has_committed = false;
 };
 
-// A commit by an Execute, whose request goes on.
-struct LastCommit {
-  uint64_t replied = UINT64_MAX;  // The end of its completion.
-  bool chains = false;
+// A request has committed a transaction, and lacks its ReadyForQuery.
+struct UnansweredCommit {
+  // How a Sync would leave the session, if that ends. Nothing if the Sync would have more to commit.
+  std::optional<sql::TransactionStatus> status_after_sync;
 };
 
 class Stream final : public GatewaySocket {
@@ -125,7 +127,7 @@ class Stream final : public GatewaySocket {
   }
 
   Origin origin;  // It is set before the stream is shown to any other thread.
-  LastCommit last_commit;
+  std::optional<UnansweredCommit> unanswered_commit;
 
  private:
   static constexpr size_t least_window_bytes = 1 * KiB;
