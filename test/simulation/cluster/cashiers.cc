@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "base/readings.h"
 #include "sql_clients.h"
 
 namespace spillway::simulation {
@@ -27,6 +28,10 @@ std::string without_bookkeeping(const std::string& replies) {
   std::vector<std::string> kept = absl::StrSplit(replies, ' ');
   std::erase_if(kept, [](const std::string& reply) { return reply.starts_with("S("); });
   return fmt::to_string(fmt::join(kept, " "));
+}
+
+double lost_links_of(NodeMachine& gateway) {
+  return gateway.role() == nullptr ? 0 : metric_of(*gateway.role(), "gateway_lost_links_total");
 }
 
 std::string call_of(std::string_view statement, const std::vector<std::string>& parameters = {}) {
@@ -118,9 +123,12 @@ void Cashiers::send_cancel_request(const Target& target, io::Random& random) {
 }
 
 Result<Cashiers::Till> Cashiers::open_till(io::Random& random) {
-  const NodeMachine& gateway = gateways_.any(random);
+  NodeMachine& gateway = gateways_.any(random);
+  const double links_lost_before = lost_links_of(gateway);
   ASSIGN_OR_RETURN(pgwire::TestClient connection, connect(gateway));
   Till till{std::move(connection), ++tills_, &gateway == &gateways_.mortal()};
+  till.gateway = &gateway;
+  till.links_lost_before = links_lost_before;
   std::string preparations =
       pgwire::parse_message("begin", "BEGIN") + pgwire::parse_message("commit", "COMMIT");
   for (size_t step = 0; step < statements_of_a_payment.size(); ++step)
@@ -236,7 +244,9 @@ Status Cashiers::await_payment(Till& till, const Payment& payment, bool sends) {
 }
 
 Result<std::string> Cashiers::await_replies(Till& till) {
+  const io::Instant began = io::now();
   std::string replies = without_bookkeeping(till.connection.replies(for_ever));
+  till.has_waited_long |= io::now() - began >= 250ms;
   spdlog::debug("till {}: {}", till.id, replies);
   if (absl::StrContains(replies, "Z(")) return replies;
   const auto has_farewell = [&](std::string_view state) {
@@ -244,7 +254,8 @@ Result<std::string> Cashiers::await_replies(Till& till) {
   };
   // As directly, a client that keeps others waiting for too long is thrown out. It may be cut off.
   const bool is_fair = till.may_be_closed || till.target->may_be_terminated || has_farewell("25P03") ||
-                       (till.is_pinned && has_farewell("57P01"));
+                       (till.is_pinned && has_farewell("57P01") &&
+                        (till.has_waited_long || lost_links_of(*till.gateway) > till.links_lost_before));
   if (!is_fair && !io::is_cancelled())
     bank_.model().violate(fmt::format("CA4: till {} has lost its connection: {}", till.id, replies));
   ++tally_["connections lost through a gateway"];

@@ -6,7 +6,8 @@
 //        the error of all that are unanswered. Only 08007, or an end without a word, leaves one slip possible (D3).
 //   CA3. One that was sent whole never gets 40001.
 //   CA4. A connection keeps its settings and statements, and ends only with its gateway or when it is terminated.
-//        One that holds a session lock, a temporary table or a channel may also get 57P01.
+//        One that holds a session lock, a temporary table or a channel may also get 57P01, once its gateway has
+//        lost a link or it has had to wait long.
 //   CA5. No payment succeeds that is sent after pg_terminate_backend has answered true for its session (X2).
 #pragma once
 
@@ -64,6 +65,10 @@ class Cashiers {
     uint64_t id = 0;
     bool may_be_closed = false;
     bool is_pinned = false;
+    NodeMachine* gateway = nullptr;
+    double links_lost_before = 0;
+    // Its session may then have been lost alone, for its gateway's silence or for a commit in doubt.
+    bool has_waited_long = false;
     std::shared_ptr<Target> target = std::make_shared<Target>();
     int64_t balance = 0;
     int64_t payments = 0;
