@@ -50,3 +50,6 @@ The differential tests and those that depend on timing were left out. Four faile
 | `test_full_memory_nodes_keep_the_hot_set_through_scans` | Storage serves the misses of a memory node that is late (R4), and the test counts them | It runs apart from the load |
 | `test_writes_get_class_53_and_reads_go_on` | One keeper is dead and another was paused, so the error was `53000` and not `53100` | It runs apart from the load |
 | `test_healthy_means_that_a_wiped_store_has_its_pages_again` | Its load lost the connection, perhaps to a failover after two pauses in a row. The logs were not kept, and five more runs passed | Nothing |
+
+A second search, over the tests that 0.5.1 changed, failed `test_a_present_keeper_stops_it_and_the_operator_keeps_its_log` twice in two runs. Its fixture killed a keeper whose store had not yet heard of the last replacement.
+That store's testimony rightly stopped the primary, but named earlier keepers than the test expected. The fixture now waits for that keeper and its store, and seven runs with pauses passed.

@@ -40,9 +40,12 @@ def go_back_to_former_keepers(machines, stores=()):
     for leaving, joining in (3, 4), (2, 5):
         insist(machines, "replace-storage", f"storage-127.0.2.{leaving}", "--with", f"storage-127.0.2.{joining}")
     machines.sql("INSERT INTO entry VALUES (1, '')")
+    end = machines.metrics(DATABASE)["spillway_log_end_bytes"]
+    # A commit needs only two of them, and the third may not even have heard of the last replacement.
+    eventually(lambda: all(machines.metrics(number)["spillway_store_applied_position"] >= end for number in PRESENT))
     await_memory(machines, STANDBY, PRESENT)
     eventually(lambda: machines.address(5) in recorded_keepers(machines))
-    for number in stores:
+    for number in 4, *stores:  # A keeper's own store is a witness too.
         eventually(lambda number=number: remembers_present_keepers(machines, number), tolerate=OSError)
 
     machines.kill(STANDBY, DATABASE, ETCD, 2, *PRESENT, *([3] if stores else []))
