@@ -44,6 +44,7 @@ None of the rejected ones was built, so they have no numbers.
 
 - The list of trees has format 3, which 0.5.0 refuses.
 - A store builds each replaced page that has unjudged redo, one at a time. We did not measure that.
+- No peer can confirm a version that has been replaced. So a fault in one store's memory can raise a doubt there, which costs the operator a consent.
 - The wide fence may be a few bytes longer than the primary's. An insert that fills the primary's leaf to those last bytes is then skipped on the stores. Its key is in the range that is named.
 - Between a store's finding and the record, about a second, a doubt whose page has been replaced is only in the stores' memory. It is lost if all holders restart just then, having checkpointed past the record.
   A doubt about a tree that has already been rewritten is lost if the primary fails in that second.

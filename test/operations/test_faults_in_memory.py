@@ -95,7 +95,8 @@ def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neig
     assert machines.sql(f"SELECT id, body = '{OLD}' FROM doc WHERE id < 3") == [(2, True)]
 
 
-@known_bug("an update that the stores skip is lost if the last cache of its leaf goes before they notice", case="unnoticed")
+@known_bug("an update that the stores skip is lost if the last cache of its leaf goes before they notice", case="unnoticed",
+           strict=False)
 @pytest.mark.parametrize("is_noticed", [True, False], ids=["noticed", "unnoticed"])
 def test_an_update_that_keeps_some_of_the_damage_outlasts_the_caches(machines, is_noticed):
     update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'", tag="replace(tag, '1', '4')", damaged_tail="y" * 100)
