@@ -64,6 +64,10 @@ void Connection::note_arrival() {
 
 bool Connection::serve_request() {
   while (!has_ended()) {
+    if (responder_.has_received()) [[unlikely]] {
+      responder_.forget_arrival();
+      prefetcher_.note_arrival();
+    }
     const bool awaits_more = transport_.inbox().awaits_more();
     if (!awaits_more && !skipping_to_sync_ && run_pipeline()) continue;
     const std::optional<Message> message = awaits_more ? std::nullopt : transport_.inbox().take();
@@ -73,13 +77,10 @@ bool Connection::serve_request() {
     }
     has_left_ = message->type == 'X';
     if (has_left_) return false;
-    if (is_exposed_to_refusal() && waits_for_earlier_answers(*message)) send_answers();
+    if (is_exposed_to_refusal() && waits_for_earlier_answers(*message))
+      send_answers(Responder::Position::within_request);
     if (has_ended()) return false;
     const bool has_ended_request = handle(*message);
-    if (responder_.has_received()) [[unlikely]] {
-      responder_.forget_arrival();
-      prefetcher_.note_arrival();
-    }
     // A pipeline may be long, and many of its messages pass no other point.
     io::preemption_point(steps_of_a_message).ignore();
     if (has_ended_request) return true;
@@ -130,22 +131,23 @@ void Connection::await_client() {
   deferred.empty() ? session_.show_idle() : session_.activity().show_wait(sql::WaitEvent::log);
 }
 
-void Connection::send_answers() {
-  sql::Failure refusal = responder_.send_deferred();
+void Connection::send_answers(Responder::Position position) {
+  sql::Failure refusal = responder_.send_deferred(position);
   if (!refusal || responder_.has_ended()) return;
   is_amid_request_ ? skip_to_sync(std::move(refusal)) : responder_.disown();
 }
 
 void Connection::say_farewell() {
-  session_.fail();                                    // Lets go of its locks before a write that may block.
-  if (has_left_) responder_.send_deferred().reset();  // It may still be reading.
+  session_.fail();  // Lets go of its locks before a write that may block.
+  if (has_left_)
+    responder_.send_deferred(Responder::Position::within_request).reset();  // It may still be reading.
   if (responder_.has_ended()) responder_.send_farewell();
 }
 
 // They are a quarter of what an idle connection holds.
 void Connection::release_buffers() {
   prepared_.release_buffers();
-  transport_.inbox().shrink();
+  transport_.release_buffers();
   responder_.deferred().release_buffers();
   session_.release_buffers();
   if (MemoryAccount* account = MemoryContext::current().account) account->settle();
@@ -240,8 +242,9 @@ bool Connection::waits_for_earlier_answers(const Message& message) const {
   if (session_.is_in_transaction()) return false;
   const Bytes after_name =
       message.body.substr(std::min(message.body.find('\0'), message.body.size() - 1) + 1);
-  if (message.type == 'B') {
-    const auto* statement = prepared_.statement(after_name.substr(0, after_name.find('\0')));
+  if (message.type == 'B' || (message.type == 'D' && message.body.starts_with('S'))) {
+    const Bytes name = message.type == 'B' ? after_name : message.body.substr(1);
+    const auto* statement = prepared_.statement(name.substr(0, name.find('\0')));
     return statement != nullptr && waits_for_earlier_answers(**statement);
   }
   if (message.type != 'P' && message.type != 'Q') return false;

@@ -16,6 +16,8 @@
 #include "sql/types/interrupts.h"
 #include "sql/types/memory_charge.h"
 #include "txn/api/fetch_queue.h"
+#include "txn/api/housekeeping.h"
+#include "txn/api/outage.h"
 #include "txn/api/receipts.h"
 
 namespace spillway::sql {
@@ -365,8 +367,9 @@ void Session::fail_with(SqlError& error) { state_->block.fail(error); }
 
 bool Session::open_failed_block() {
   if (state_->block.is_explicit()) return false;
+  has_only_prepared_ = false;  // Or a second of silence would end the block.
   state_->block.rollback();
-  state_->block.open_failed();
+  state_->block.open_failed(state_->settings.transaction_options());
   return true;
 }
 
@@ -380,7 +383,7 @@ bool Session::has_lost_implicit_effects() const {
 }
 
 void Session::end_preparation() {
-  CHECK(has_only_prepared());
+  CHECK(has_only_prepared() && !state_->block.is_explicit());
   state_->block.rollback();
   state_->reset_timer();
 }
@@ -548,6 +551,11 @@ void Session::note_arrival_within_transaction() {
   if (state_->queue_refusal == SessionState::QueueRefusal::told) note_turn(false);
 }
 
+bool Session::set_behind_refusal(bool is_behind) {
+  state_->is_behind_refusal = !state_->standby && txn::set_behind_refusal(state_->transaction, is_behind);
+  return state_->is_behind_refusal;
+}
+
 void Session::note_arrival() {
   if (state_->standby) state_->standby->note_arrival();
 }
@@ -572,6 +580,8 @@ void Session::show_idle() {
 void Session::release_buffers() { state_->transaction.release_buffers(); }
 
 Activity& Session::activity() { return state_->activity; }
+
+bool Session::is_waited_for() { return txn::Housekeeping::is_waited_for(state_->transaction); }
 
 bool Session::is_in_transaction() const { return state_->block.is_open(); }
 
