@@ -10,6 +10,7 @@
 #include "backup/rebuild/archive_clock.h"
 #include "backup/rebuild/archive_damage.h"
 #include "backup/rebuild/archive_upgrade.h"
+#include "backup/rebuild/copy_comparer.h"
 
 namespace spillway::backup {
 namespace {
@@ -222,10 +223,12 @@ class ArchiveReader {
       if (files_[next].node == files_[first].node) batch.push_back(&files_[next]);
     }
     std::vector<Result<ArchiveExcerpt>> excerpts(batch.size(), ArchiveExcerpt());
+    std::vector<Status> comparisons(batch.size());
     RETURN_IF_ERROR(for_each_in_parallel(environment_, batch.size(), batch.size(), [&](size_t index) {
       ArchiveQuery query = query_;
       query.from = index == 0 ? end_.read_until : batch[index]->name.start;
       excerpts[index] = log_.read(*batch[index], query);
+      if (excerpts[index].ok()) comparisons[index] = comparer_.check(*batch[index], query, *excerpts[index]);
       return is_unreadable(excerpts[index].status()) ? Status() : excerpts[index].status();
     }));
 
@@ -236,6 +239,7 @@ class ArchiveReader {
           show_(fmt::format("looking for another copy: {}", failure.message()));
         break;
       }
+      RETURN_IF_ERROR(comparisons[index]);  // AR8.
       const ArchiveExcerpt& excerpt = *excerpts[index];
       if (excerpt.stop == ArchiveExcerpt::Stop::end_of_file) exhausted_.insert(batch[index]);
       if (excerpt.stop == ArchiveExcerpt::Stop::damaged_end) damaged_file_ = batch[index]->describe();
@@ -272,6 +276,7 @@ class ArchiveReader {
   const ShowProgress& show_;
   ArchiveEnd end_;
   ArchiveClock clock_;
+  CopyComparer comparer_{log_};
   std::map<std::string, std::string> unreadable_;  // Why, by file.
   std::string damaged_file_;                       // The last in which nothing intact follows the damage.
   std::set<const ArchiveFile*> exhausted_;

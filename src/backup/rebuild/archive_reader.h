@@ -12,6 +12,7 @@
 //   AR6. It yields only log that continues the backup's, whatever other histories the archive holds.
 //   AR7. No file can show that nothing follows it. So it ends with the archive only on the word of the
 //        keepers or of the operator.
+//   AR8. It yields no log that another node's copy contradicts (CC1).
 #pragma once
 
 #include <absl/functional/function_ref.h>
