@@ -11,6 +11,7 @@ import pytest
 from harness import eventually
 from harness.machines import DATABASE, ETCD, KEEPERS, Machines, create_cluster
 from harness.intruder import Etcd
+from harness.marks import known_bug
 from harness.operators_word import restart_on_trust, wait_until_status_says
 from operations.test_names import insist, wait_until_known
 
@@ -159,11 +160,13 @@ def test_former_keepers_elect_nobody(machines, tmp_path, capfd, present_ones, et
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 
 
-@pytest.mark.parametrize("who_knows", ["etcd", "the-database-node", "nobody"])
+@known_bug("an old record put back in etcd", case="etcd-until-it-is-set-back")
+@pytest.mark.parametrize("who_knows", ["etcd", "the-database-node", "nobody", "etcd-until-it-is-set-back"])
 def test_former_keepers_that_all_have_their_own_ids_elect_nobody(machines, tmp_path, capfd, who_knows):
     create_cluster(machines)
     await_memory(machines, DATABASE, KEEPERS)
     shutil.copy(machines.disk(DATABASE) / "roster.json", tmp_path)
+    old_record = eventually(lambda: len((record := etcd_of(machines).get("membership") or {}).get("ids", ())) == 3 and record)
     for number in 1, 2:
         machines.wait_until_healthy_with(4)
         machines.kill(number)
@@ -177,7 +180,9 @@ def test_former_keepers_that_all_have_their_own_ids_elect_nobody(machines, tmp_p
     await_memory(machines, DATABASE, (1, 4, 5))
     eventually(lambda: machines.address(5) in recorded_keepers(machines))
 
-    machines.kill(DATABASE, 1, 4, 5, *([] if who_knows == "etcd" else [ETCD]))
+    machines.kill(DATABASE, 1, 4, 5, *([] if who_knows.startswith("etcd") else [ETCD]))
+    if who_knows == "etcd-until-it-is-set-back":
+        etcd_of(machines).put("membership", old_record)
     if who_knows != "the-database-node":
         shutil.copy(tmp_path / "roster.json", machines.disk(DATABASE))
     for number in 1, 2:
@@ -189,7 +194,7 @@ def test_former_keepers_that_all_have_their_own_ids_elect_nobody(machines, tmp_p
     assert "took over the log" not in wait_for_words(capfd, "took over the log", obstacle)
     for number in 4, 5:
         machines.start("storage", number)
-    if who_knows != "etcd":
+    if not who_knows.startswith("etcd"):
         machines.start_etcd()
     assert machines.sql("SELECT count(*) FROM entry") == [(1,)]
 

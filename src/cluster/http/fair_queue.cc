@@ -5,7 +5,7 @@
 namespace spillway::cluster {
 
 FairQueue::Place::Place(FairQueue& queue, io::Socket& socket)
-    : queue_(queue), socket_(socket), host_(socket.peer().host) {
+    : queue_(queue), socket_(socket), host_(socket.peer().host), arrival_(queue.arrivals_++) {
   if (queue_.taken_ >= queue_.places_) queue_.evict_one();
   queue_.by_host_[host_].push_back(this);
   ++queue_.taken_;
@@ -36,8 +36,10 @@ FairQueue::FairQueue(io::Environment& environment, size_t places, io::Duration t
 }
 
 void FairQueue::evict_one() {
-  const std::list<Place*>& most =
-      std::ranges::max_element(by_host_, {}, [](const auto& host) { return host.second.size(); })->second;
+  const auto share_of = [this](const auto& host) {
+    return std::pair(host.second.size(), arrivals_ - host.second.front()->arrival_);
+  };
+  const std::list<Place*>& most = std::ranges::max_element(by_host_, {}, share_of)->second;
   // Idle connections cost their caller nothing, and must not push out a request from the same address.
   const auto silent = std::ranges::find(most, Place::State::silent, &Place::state_);
   Place& evicted = silent == most.end() ? *most.front() : **silent;

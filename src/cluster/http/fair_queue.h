@@ -1,6 +1,7 @@
 // FairQueue shares a server's places and its rate among the addresses of its callers.
 //   FQ1. After a burst, turns are given at a bounded rate, to the waiting addresses in rotation.
-//   FQ2. Room is made at the cost of the address that has the most connections.
+//   FQ2. Room is made at the cost of the address that has the most connections. Among equals it is the one that
+//        came first.
 // Only tasks of one worker may call it.
 #pragma once
 
@@ -35,6 +36,7 @@ class FairQueue {
     FairQueue& queue_;
     io::Socket& socket_;
     const std::string host_;
+    const uint64_t arrival_;
     State state_ = State::silent;
     io::Signal changed_;
   };
@@ -52,6 +54,7 @@ class FairQueue {
   const int turns_in_a_burst_;
   std::map<std::string, std::list<Place*>> by_host_;  // The oldest first. No list is empty.
   size_t taken_ = 0;
+  uint64_t arrivals_ = 0;
   std::string last_host_;
   io::Signal has_waiting_;
   io::TaskGroup tasks_;
