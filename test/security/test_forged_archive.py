@@ -54,7 +54,7 @@ def drop(tmp_path_factory):
         cluster.run("backup", "--to", place / "backup")
         position = cluster.metrics("database-0")["spillway_log_end_bytes"]
         cluster.sql("CREATE TABLE dropped (); DROP USER dropped")
-        until = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(milliseconds=2)
+        until = datetime.datetime.now(datetime.UTC) + datetime.timedelta(milliseconds=2)
         cluster.sql("SELECT pg_sleep(0.01); CREATE TABLE later ()")
         let_the_archive_catch_up(cluster, "database-0", KEEPERS)
     return place, position, until.isoformat(timespec="milliseconds")
