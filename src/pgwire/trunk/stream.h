@@ -1,6 +1,7 @@
 // Stream is the socket of one client that comes through a gateway. Unlike other sockets it belongs to its trunk's
 // worker, but for the methods that any thread may call on every socket.
 //   ST1. It holds no more of the client's bytes than it has given credit for, and sends no more than it has got.
+//        A session has more than a kilobyte of credit only for memory that it has reserved.
 //   ST2. A checkpoint leaves as a Mark directly behind the reply that ends at its offset, or not at all.
 //   ST3. Once it is detached, nothing more reaches the client and no more is read, so that whoever resumes the
 //        session finds it as the last Mark and the outcome of its last commit say.
@@ -30,7 +31,7 @@ struct Origin {
 struct Checkpoint {
   uint64_t replied = 0;
   uint64_t answered = 0;
-  uint8_t standing = 0;
+  uint16_t standing = 0;
   std::string changes;
 };
 
@@ -47,10 +48,12 @@ class Stream final : public GatewaySocket {
    public:
     // It may be called on the session's own task, and must not wait.
     virtual void on_detached() = 0;
-    virtual std::string note_for(uint8_t standing) const = 0;
+    virtual std::string note_for(uint16_t standing) const = 0;
     // Of a Mark with changes: a gateway that has received so much of the replies has that Mark too.
     virtual void on_changes_sent(uint64_t known_from) = 0;
     virtual bool is_between_transactions() const = 0;
+    // Its last request did so, and so its next is likely to.
+    virtual bool sends_whole_transactions() const = 0;
     // Whether a switchover should wait for it, unless it is between transactions.
     virtual bool deserves_patience() const = 0;
 
@@ -98,6 +101,9 @@ class Stream final : public GatewaySocket {
   // The replies that they wait for will not be sent. It gives their changes back.
   std::string drop_checkpoints();
 
+  // Takes back all credit beyond the least, and asks the gateway which replies it has, so that those can go too.
+  void give_back_memory();
+
   void detach();
   bool has_client_closed() const { return has_client_closed_; }
   bool is_detached() const { return is_detached_; }
@@ -114,11 +120,16 @@ class Stream final : public GatewaySocket {
   void note_room() { writable_.wake(); }
   // Whether it would lose anything by a switchover now, and may soon be past that.
   bool is_busy() const;
+  bool is_busy_in_steps() const {
+    return is_busy() && owner_ != nullptr && !owner_->sends_whole_transactions();
+  }
 
   Origin origin;  // It is set before the stream is shown to any other thread.
   LastCommit last_commit;
 
  private:
+  static constexpr size_t least_window_bytes = 1 * KiB;
+  static constexpr size_t usual_window_bytes = first_request_limit;
   static constexpr size_t widest_window_bytes = 256 * KiB;
   static constexpr size_t most_recent_bytes = 8 * KiB;
 
@@ -127,6 +138,8 @@ class Stream final : public GatewaySocket {
   void send(Bytes bytes);
   void send_due_checkpoints();
   void give_credit();
+  void take_credit_back();
+  void reserve_for_window();
 
   const std::shared_ptr<Trunk> trunk_;
   Outbox& outbox_;
@@ -140,6 +153,8 @@ class Stream final : public GatewaySocket {
   size_t input_taken_ = 0;
   uint64_t read_ = 0;
   uint64_t request_limit_ = first_request_limit;
+  uint64_t highest_request_limit_ =
+      first_request_limit;  // Bytes may be on their way while credit is taken back.
   size_t window_bytes_ = first_request_limit;
   MemoryReservation wider_window_;
   std::atomic<uint64_t> work_begin_ = 0;
@@ -151,6 +166,7 @@ class Stream final : public GatewaySocket {
   uint64_t replied_;
   uint64_t reply_limit_;
   uint64_t acknowledged_;
+  uint64_t asked_about_ = 0;  // The end of the replies when give_back_memory() last asked the gateway.
   uint64_t batch_of_last_reply_ = UINT64_MAX;
   size_t bytes_beyond_room_ = 0;  // Put into the outbox since that was last seen to have room.
   std::string recent_;
