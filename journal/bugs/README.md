@@ -784,3 +784,8 @@ among the [known issues](../../docs/known-issues.md).
 |  | [`--accept-loss` ignored a partition's bounds, and could not call a rule's function](repair-rules-of-kept-rows.md) |
 |  | [An update that the stores had skipped was lost with the last cache (narrowed, still open)](repair-skipped-update-was-lost.md) |
 |  | [Plain writes ended a quarantine, and `repair-table` called a doubtful table whole](repair-writes-erased-the-evidence.md) |
+|  | [`--adopt-users` and `release-page` believed any list of keepers](security-any-keepers-believed.md) |
+|  | [A restore of an old backup believed forged users](security-backup-without-a-head.md) |
+|  | [One keeper's archive could bring a dropped user back](security-forged-archive.md) |
+|  | [A gateway could make up its clients' addresses](security-gateway-made-addresses-up.md) |
+|  | [One address could silence the monitoring port, and its token travelled in plain text](security-monitoring-port.md) |
