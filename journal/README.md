@@ -199,6 +199,7 @@ Each bug that has been fixed since `8dac77e` has a file of its own in [bugs/](bu
 - [What `make test` costs](build-time.md)
 - [Running the tests side by side](quick-tests.md)
 - [What became of each bug of 0.3.0](bug-outcomes.md)
+- [What became of each bug of 0.5.0](bug-outcomes-of-0.5.0.md)
 - [Where the manual of 0.3.0 contradicted itself](contradictions-of-the-manual.md)
 - [Two suspected losses that did not repeat](suspected-losses.md)
 - [Reruns of unexplained runs](reruns-of-unexplained-runs.md)
@@ -247,4 +248,3 @@ For these, both sides were built, committed and measured on the main job. The lo
 - [Restarted keepers wait for the record (known-84)](waiting-for-the-record.md)
 - [Work begins only when it has the memory to end](admission-by-memory.md)
 - [A record of the keys that are in doubt](a-record-of-doubts.md)
-- [What became of each bug of 0.5.0](bug-outcomes-of-0.5.0.md)
