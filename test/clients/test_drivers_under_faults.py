@@ -5,6 +5,7 @@ stored, or "failed" with a SQLSTATE. One copy runs for each place, and all wait 
 With EVERY_PLACE=1, as in `make driver-test`, no place is left out."""
 import contextlib
 import itertools
+import math
 import os
 import signal
 import subprocess
@@ -34,6 +35,7 @@ DRIVERS = {
 }
 PLACES_OF_A_SAMPLE = 6
 AT_ONCE = 24
+LONGER_THAN_A_REFUSAL_S = 8
 payments = itertools.count(1)
 
 
@@ -104,6 +106,7 @@ def complaints_about(till, stored, retryable):
 
 
 def meet(cluster, fault, tills):
+    has_gateway = bool(cluster.nodes("gateway"))
     with ThreadPoolExecutor(len(tills)) as threads:
         try:
             attempts = {till: threads.submit(till.pay) for till in tills}
@@ -111,7 +114,10 @@ def meet(cluster, fault, tills):
             with fault(cluster):
                 for till in tills:
                     till.relay.may_go_on.set()
-                eventually(lambda: all(till.relay.has_refusal.is_set() or attempt.done() for till, attempt in attempts.items()))
+                # A gateway holds a commit that is in doubt until the log is back, so such a till hears nothing before that.
+                end = time.monotonic() + LONGER_THAN_A_REFUSAL_S if has_gateway else math.inf
+                eventually(lambda: time.monotonic() > end
+                           or all(till.relay.has_refusal.is_set() or attempt.done() for till, attempt in attempts.items()))
         finally:
             for till in tills:
                 till.relay.may_go_on.set()
