@@ -25,7 +25,9 @@ constexpr size_t administrator_bytes = 8 * MiB;
 constexpr size_t login_margin_bytes = 4 * MiB;
 
 // Each worker has a page open for each size of block, and most of that has never been touched.
-constexpr size_t tolerated_hole_bytes = 16 * MiB;
+constexpr size_t hole_bytes_of_a_worker = 1 * MiB;
+constexpr size_t fewest_workers_with_holes = 16;
+constinit std::atomic<size_t> tolerated_hole_bytes = fewest_workers_with_holes * hole_bytes_of_a_worker;
 constexpr size_t most_hole_bytes_with_grace = 32 * MiB;
 
 // A reader's small connections count together, but not a writer's, which may be posting payments.
@@ -123,6 +125,10 @@ MemoryAccount::Handle MemoryAccount::open(std::shared_ptr<UserMemory> user) {
 }
 
 size_t MemoryAccount::bytes_of_process() { return process_bytes + hole_bytes_of_process(); }
+
+void MemoryAccount::tolerate_holes_of(size_t workers) {
+  tolerated_hole_bytes = std::max(workers, fewest_workers_with_holes) * hole_bytes_of_a_worker;
+}
 
 void MemoryAccount::watch_block(uintptr_t address, size_t bytes) {
   if (user_->pinned_pages().add(address, bytes)) process_pages.add(address, bytes);

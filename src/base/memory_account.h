@@ -73,6 +73,10 @@ class alignas(cache_line_bytes) MemoryAccount {
   static Handle open(std::shared_ptr<UserMemory> user);
   // Of all accounts with their holes, and of the reservations that have no account.
   static size_t bytes_of_process();
+  // Then nobody keeps a buffer that it is not using.
+  static bool is_process_crowded() { return bytes_of_process() > static_cast<size_t>(MemoryNeed::spillable); }
+  // Each thread has a page open for each size of block, which is no client's doing. Call it before they start.
+  static void tolerate_holes_of(size_t workers);
 
   // These only count. Refusing is for the caller, at a place where it can fail.
   void charge(size_t bytes) {

@@ -2,6 +2,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/memory_account.h"
 #include "cli/admin/restore.h"
 #include "cli/commands/commands.h"
 #include "cli/node/allocator.h"
@@ -221,6 +222,7 @@ void give_the_tail_its_share(cluster::DatabaseSettings& settings) {
 // The program's part of the bound on memory does for 16 workers. Further ones take theirs from the cache, or from the
 // tail if the cache is too small to spare it.
 void give_the_workers_their_share(cluster::DatabaseSettings& settings, size_t workers) {
+  MemoryAccount::tolerate_holes_of(workers);
   const uint64_t bytes = (workers - std::min<size_t>(workers, 16)) * 2 * MiB;
   if (bytes <= settings.local_cache_bytes / 8) {
     settings.local_cache_bytes -= bytes;

@@ -120,10 +120,12 @@ void Connection::say_farewell() {
 
 // They are a quarter of what an idle connection holds.
 void Connection::release_buffers() {
-  prepared_.release_buffers();
+  if (!session_.is_in_transaction()) {
+    prepared_.release_buffers();
+    session_.release_buffers();
+  }
   transport_.release_buffers();
   responder_.deferred().release_buffers();
-  session_.release_buffers();
   if (MemoryAccount* account = MemoryContext::current().account) account->settle();
 }
 

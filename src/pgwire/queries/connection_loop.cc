@@ -7,7 +7,6 @@ namespace spillway::pgwire {
 
 // What a connection takes that has prepared a few statements and posts payments.
 constexpr size_t promised_bytes = 20 * KiB;
-constexpr size_t crowded_bytes = static_cast<size_t>(MemoryNeed::spillable);
 // Up to this, all connections together may keep their buffers however long they are idle.
 constexpr size_t negligible_bytes = 32 * MiB;
 constexpr io::Duration life_of_idle_buffers = std::chrono::seconds(1);
@@ -97,7 +96,7 @@ void ConnectionLoop::become_idle() {
   if (pass_) pass_->set_waits_for_client(true);
   if (link_.inbox().unread().empty()) session_.end_request();
   work_.reset();
-  if (!session_.is_in_transaction() && MemoryAccount::bytes_of_process() > crowded_bytes) [[unlikely]] {
+  if (MemoryAccount::is_process_crowded()) [[unlikely]] {
     connection_.release_buffers();
   }
   if (headroom_.bytes() > 0) reserve_headroom();

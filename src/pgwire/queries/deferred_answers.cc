@@ -120,6 +120,8 @@ void DeferredAnswers::drop_all() {
   if (requests_.capacity() > idle_requests) requests_.shrink_to_fit();
   replies_.clear();
   replies_.shrink();
+  // Its connection may be waiting for its next turn already, and would keep them until then.
+  if (MemoryAccount::is_process_crowded()) release_buffers();
 }
 
 void DeferredAnswers::preload_for_sending() const {

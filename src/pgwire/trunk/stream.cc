@@ -14,7 +14,7 @@ namespace {
 constexpr size_t idle_buffer_bytes = 2 * KiB;
 // So that a session which sends much cannot hold up the short answers of others.
 constexpr size_t bytes_that_need_no_room = 1 * KiB;
-constexpr size_t negligible_bytes = 512;
+constexpr size_t negligible_bytes = 256;
 constexpr size_t most_bytes_beyond_room = 8 * KiB;
 constexpr io::Duration usual_time_of_a_login = std::chrono::milliseconds(200);
 constexpr io::Duration life_of_a_report = std::chrono::milliseconds(500);
@@ -22,7 +22,9 @@ constexpr io::Duration life_of_a_report = std::chrono::milliseconds(500);
 Status closed_connection() { return {Code::unavailable, "the connection was closed"}; }
 
 void empty_out(std::string& buffer) {
-  buffer.capacity() > idle_buffer_bytes ? std::string().swap(buffer) : buffer.clear();
+  const bool is_freed = buffer.capacity() > idle_buffer_bytes ||
+                        (buffer.capacity() > negligible_bytes && MemoryAccount::is_process_crowded());
+  is_freed ? std::string().swap(buffer) : buffer.clear();
 }
 
 }  // namespace
@@ -55,10 +57,13 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
         empty_out(input_);
         input_taken_ = 0;
       }
-      give_credit();
+      give_credit_ahead();
       return count;
     }
     if (has_stopped_reading_ || (has_client_closed_ && input_.empty())) break;
+    // Without memory for credit ahead, the client's bytes come only when there is a buffer for them.
+    if (const size_t wanted = std::min(buffer.size(), window_bytes_); input_.empty() && request_limit_ <= read_ + wanted / 2)
+      give_credit(wanted);
     is_reading_ = true;
     const Status woken = readable_.wait(deadline);
     is_reading_ = false;
@@ -69,7 +74,7 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
 }
 
 // The window grows for a client that fills it, as with a pipeline or COPY, and goes back once it no longer does.
-void Stream::give_credit() {
+void Stream::give_credit_ahead() {
   if (request_limit_ <= read_ + window_bytes_ / 2) {
     const bool is_filled = request_limit_ <= read_ + (input_.size() - input_taken_);
     const size_t wider = std::clamp(2 * window_bytes_, usual_window_bytes, widest_window_bytes);
@@ -80,11 +85,15 @@ void Stream::give_credit() {
     } else if (window_bytes_ > usual_window_bytes) {
       window_bytes_ = std::max(window_bytes_ / 4 * 3, usual_window_bytes);
     }
-    request_limit_ = read_ + window_bytes_;
-    highest_request_limit_ = std::max(highest_request_limit_, request_limit_);
-    outbox_.put(Credit{.stream = id_, .limit = request_limit_});
+    if (window_bytes_ > least_window_bytes) give_credit(window_bytes_);
   }
   reserve_for_window();
+}
+
+void Stream::give_credit(size_t bytes) {
+  request_limit_ = read_ + bytes;
+  highest_request_limit_ = std::max(highest_request_limit_, request_limit_);
+  outbox_.put(Credit{.stream = id_, .limit = request_limit_});
 }
 
 void Stream::take_credit_back() {
@@ -103,7 +112,7 @@ void Stream::reserve_for_window() {
 void Stream::give_back_memory() {
   if (input_.capacity() > negligible_bytes && input_.empty()) input_.shrink_to_fit();
   if (checkpoints_.capacity() > 2 && checkpoints_.empty()) checkpoints_.shrink_to_fit();
-  const bool keeps_many_replies = recent_.capacity() > negligible_bytes && asked_about_ < replied_;
+  const bool keeps_many_replies = recent_.capacity() > 2 * negligible_bytes && asked_about_ < replied_;
   if (window_bytes_ == least_window_bytes && !keeps_many_replies) return;
   asked_about_ = replied_;
   take_credit_back();
@@ -202,6 +211,8 @@ void Stream::send_due_checkpoints() {
   bytes_beyond_room_ += changes.size();
   if (!changes.empty()) owner_->on_changes_sent(is_with_reply ? replied_ : replied_ + 1);
   checkpoints_.erase(checkpoints_.begin(), end);
+  if (checkpoints_.capacity() > 2 && checkpoints_.empty() && MemoryAccount::is_process_crowded())
+    checkpoints_.shrink_to_fit();
 }
 
 std::string Stream::drop_checkpoints() {

@@ -132,7 +132,8 @@ class Stream final : public GatewaySocket {
   uint64_t bytes_up_to_next_mark(uint64_t most_bytes) const;
   void send(Bytes bytes);
   void send_due_checkpoints();
-  void give_credit();
+  void give_credit_ahead();
+  void give_credit(size_t bytes);
   void take_credit_back();
   void reserve_for_window();
 
