@@ -26,6 +26,7 @@ constexpr io::Duration longest_harmless_lapse = std::chrono::milliseconds(100);
 constexpr io::Duration time_between_narrowings = std::chrono::seconds(1);
 // So that a record that was wiped is soon back.
 constexpr io::Duration time_between_looks_at_record = std::chrono::seconds(1);
+constexpr io::Duration longest_wait_for_first_record = std::chrono::seconds(1);
 // That it is retired (AC6). One that is away is never told.
 constexpr int heartbeats_to_tell_former_member = 4;
 
@@ -75,17 +76,22 @@ Replicator::Replicator(io::Environment& environment, WriterOptions options, Mand
   tasks_.spawn([this] { keep_time(); });
 }
 
-// So that a restore can reach any time up to a clean stop.
-void Replicator::write_last_tick() {
-  if (!space_ || !tail_.failure().ok()) return;
-  const io::Deadline deadline = io::after(2 * options_.timing.heartbeat);
+// So that a restore can reach any time up to a clean stop. If it gives up, the tick before is the last.
+void Replicator::write_last_tick(io::Duration patience) {
+  const io::Deadline deadline = io::after(patience);
+  const auto is_hopeless = [this] {
+    return !tail_.failure().ok() || !tracker_.membership().majority(
+                                        [&](const io::Address& node) { return tracker_.is_connected(node); });
+  };
+  const auto await = [&](io::Deadline until, auto is_so) {
+    return reported_.wait_until(until, [&] { return is_so() || is_hopeless(); }).ok() && !is_hopeless();
+  };
+  if (!await(deadline, [&] { return space_.has_value(); })) return;
   tail_.tick_if_older_than({});
-  tail_.wait_durable(tail_.end(), deadline).ignore();  // Then the tick before is the last.
+  if (!await(deadline, [&, end = tail_.end()] { return tail_.durable() >= end; })) return;
   // A report that crosses our hanging up resets the connection, and the lease is then not taken back.
-  reported_
-      .wait_until(std::min(deadline, io::after(options_.timing.heartbeat / 5)),
-                  [&] { return tracker_.slowest_at_work(io::now()) >= tracker_.released(); })
-      .ignore();
+  await(std::min(deadline, io::after(patience / 10)),
+        [&] { return tracker_.slowest_at_work(io::now()) >= tracker_.released(); });
 }
 
 void Replicator::resign() {
@@ -120,7 +126,11 @@ Status Replicator::settle(io::Deadline deadline) {
   tail_.start_clock(mandate_.time);  // Not before, or a takeover that fails would add to the log (EH4).
   agree_on_time();
   summarise();
-  return {};
+  if (!mandate_.lacks_record) return {};
+  // LI7. Otherwise a power cut just after the first commit would leave the keepers waiting for the operator.
+  const auto has_tried = [&] { return !tracker_.recorded().voters.empty() || is_record_away_; };
+  reported_.wait_until(std::min(deadline, io::after(longest_wait_for_first_record)), has_tried).ignore();
+  return tail_.failure();
 }
 
 void Replicator::release_batches() {
@@ -148,6 +158,7 @@ void Replicator::keep_record(MembershipRecord& record) {
     const bool is_outdated = is_settled_ && tracker_.recorded() != tracker_.record_due(now);
     if (now < next_look_at && !is_outdated && !tracker_.needs_record()) continue;
     is_record_away_ = !update_record(record).ok();
+    reported_.notify();
     next_look_at = io::after(time_between_looks_at_record);
     if (is_record_away_) io::sleep_for(4 * options_.timing.heartbeat).ignore();
   }
