@@ -14,7 +14,7 @@ Each of four parts asks the budget before it grows. `Admission` (`pgwire/queries
 
 | Who | What it does |
 |---|---|
-| `Admission` | Behind the `Turnstile`, a request runs if its user's share has 32 KiB for each that is under way, or else a fixed reserve. Otherwise it waits without a stack |
+| `Admission` | Behind the `Turnstile`, a request runs if its user's share has 64 KiB for each that is under way, or else a fixed reserve. Otherwise it waits without a stack |
 | `BatchLimiter` | A statement that has shown a long list of keys begins if the budget has 512 KiB for each batch that is under way |
 | `trunk::Stream` | A session has 1 KiB of credit. More is reserved, and is taken back by a `Credit` that does not rise |
 | `ConnectionLoop` | After a second of silence a connection frees its buffers. Each second a worker frees the stacks that it has not lent |

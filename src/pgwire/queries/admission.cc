@@ -9,8 +9,9 @@
 namespace spillway::pgwire {
 namespace {
 
-// What a short transaction may yet take once it is under way: a stack, its writes and its replies.
-constexpr size_t growth_bytes = 32 * KiB;
+// What a short transaction may yet take once it is under way: a stack, its writes and its replies. Those in the
+// lines hold a little too.
+constexpr size_t growth_bytes = 64 * KiB;
 // By Kind. A login needs 4 MiB.
 constexpr std::array<size_t, 3> reserve_bytes{6 * MiB, 10 * MiB, 40 * MiB};
 constexpr size_t reserve_for_a_new_stack_bytes = 8 * MiB;

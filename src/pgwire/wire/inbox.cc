@@ -44,6 +44,16 @@ std::optional<Message> Inbox::take() {
   return message;
 }
 
+bool Inbox::has_only_torn_request() const {
+  constexpr Bytes sync("S\0\0\0\4", header_bytes);
+  Bytes rest = unread();
+  if (rest.size() >= initial_capacity || rest.ends_with(sync)) return false;
+  while (const std::optional<Message> message = take_message(rest)) {
+    if (std::string_view("PBDE").find(message->type) == std::string_view::npos) return false;
+  }
+  return is_beginning_of_short_message(rest);
+}
+
 Status Inbox::receive(io::Socket& socket, size_t max_body_bytes, io::Deadline deadline) {
   while (true) {
     ASSIGN_OR_RETURN(const size_t wanted, next_message_bytes(max_body_bytes));

@@ -37,6 +37,8 @@ class Inbox {
   Bytes unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
   // Takes whole messages that the caller has read there.
   void skip(size_t bytes) { begin_ += bytes; }
+  // Whether what is unread is short, asks for no reply, and ends within a message, whose rest must be on its way.
+  bool has_only_torn_request() const;
   // Makes the next receive() read, although there are messages. The last of them must be incomplete.
   void await_more() { awaits_more_ = true; }
   bool awaits_more() const { return awaits_more_; }
