@@ -23,6 +23,8 @@ constexpr size_t plentiful_below_bytes = raw(MemoryNeed::spillable) / 3;
 // The top of the vital ceiling. Half of it is for statements that are not small, such as psql's \d.
 constexpr size_t administrator_bytes = 8 * MiB;
 constexpr size_t login_margin_bytes = 4 * MiB;
+// For other users. 10,000 connections with ten statements each need the rest.
+constexpr size_t most_left_by_a_writer_bytes = 8 * MiB;
 
 // Each worker has a page open for each size of block, and most of that has never been touched.
 constexpr size_t hole_bytes_of_a_worker = 1 * MiB;
@@ -78,7 +80,7 @@ size_t small_share(MemoryRank rank, size_t own_bytes, size_t large_bytes) {
     case MemoryRank::reader:
       return rest_of_readers_share(own_bytes, large_bytes);
     case MemoryRank::writer:
-      return left / 16 * 15;
+      return left - std::min(left / 16, most_left_by_a_writer_bytes);
     case MemoryRank::administrator:
       return left_for_administrator(own_bytes, large_bytes);
   }

@@ -147,10 +147,9 @@ void Connection::say_farewell() {
 
 // They are a quarter of what an idle connection holds.
 void Connection::release_buffers() {
-  if (!session_.is_in_transaction()) {
-    prepared_.release_buffers();
-    session_.release_buffers();
-  }
+  // A block that has failed stays open for as long as its client has requests in flight.
+  if (!session_.is_in_transaction() || !is_amid_request_ || skipping_to_sync_) prepared_.release_buffers();
+  if (!session_.is_in_transaction()) session_.release_buffers();
   transport_.release_buffers();
   responder_.deferred().release_buffers();
   if (MemoryAccount* account = MemoryContext::current().account) account->settle();

@@ -112,7 +112,7 @@ void Stream::reserve_for_window() {
 void Stream::give_back_memory() {
   if (input_.capacity() > negligible_bytes && input_.empty()) input_.shrink_to_fit();
   if (checkpoints_.capacity() > 2 && checkpoints_.empty()) checkpoints_.shrink_to_fit();
-  const bool keeps_many_replies = recent_.capacity() > 2 * negligible_bytes && asked_about_ < replied_;
+  const bool keeps_many_replies = recent_.capacity() > negligible_bytes && asked_about_ < replied_;
   if (window_bytes_ == least_window_bytes && !keeps_many_replies) return;
   asked_about_ = replied_;
   take_credit_back();
