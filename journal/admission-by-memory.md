@@ -52,9 +52,15 @@ All figures are single runs on five cores of a machine whose load was 70 to 180.
   So workers beyond the sixteenth are paid for by the cache, or by half of the tail.
 - We first stopped a batch where it shows its first long list. By then it holds 120 to 290 KiB, and 800 of those filled the budget as before: 593 of 1,024 clients failed without any limit, and 222 with that one.
   Stopping it at the beginning of a statement that has been a batch before left no error, and a budget of 172 MiB in place of 255.
+- One burst of pipelines through a gateway passed, and a lasting load of them still collapsed: 9,900 clients of `load_generator` with 64 in flight got 478,212 errors, and the budget rose to 369 MiB.
+  Those sessions have nine statements and take 24 KiB when idle, which leaves 2 KiB for each. But one that waits in line held 3 KiB or more without asking anybody: its next kilobyte of requests, its last replies, and a portal if a read had ended within a request.
+  After the first error its block stays failed for as long as it has requests in flight, and freed nothing. We guessed wrong twice before we counted the heap's blocks by size.
+  So while memory is short, credit is given only to a session that is reading, buffers go as soon as they are empty, a torn request waits for its rest, and failed blocks are trimmed too. A writer leaves 8 MiB to other users in place of 17.
+  With all that 9,000 clients got no error, and 9,900 still collapsed. The last step was to keep 2 KiB free for each connection once 96 requests are under way, since stacks took that room first. Then 9,900 got 7 errors in 689,000 commits, at a peak of 578 MiB.
 
 ## What remains, and where the convoys should go
 
+- 9,900 such sessions are at the very edge, and a client with more statements is beyond it. The remedy is a smaller idle session: its stack takes 8 KiB, and each prepared statement 0.4 KiB.
 - The lines bound memory, and not the queue for a row. The third line is the place to admit fewer for the busiest row: it knows the row before the transaction has a stack or a lock, and only has to count by row in place of memory.
   Today it is shared by all contended rows, so one that is held keeps the payers of another waiting while memory is short. It is also not asked below 96 MiB.
 - Only a lone prepared record has its rows known. A crowd of simple queries or deep pipelines behind one row gets no `53200`, but holds up its user's other transactions until the row is free, or they get `53000`.

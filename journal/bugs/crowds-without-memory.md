@@ -15,4 +15,5 @@ Nothing asked the budget before a request began. Each worker had 160 stacks that
 
 ## Cost
 While memory is short a transaction waits, and may get `53000` after its `queue_timeout`. A gateway's first request above 1 KiB takes one more round trip to the primary, and so does the first after an idle second.
-With more than 16 workers the cache is 2 MiB smaller for each, or the tail has 64 MiB.
+A client that sends more than that to a busy session and closes at once, without reading, may have the rest dropped, as was so beyond 16 KiB.
+One writer's connections leave 8 MiB to other users, in place of 17. With more than 16 workers the cache is 2 MiB smaller for each, or the tail has 64 MiB.

@@ -65,7 +65,8 @@ void Connection::note_arrival() {
 bool Connection::serve_request() {
   while (!has_ended()) {
     // A transaction that began now would keep its memory and its locks until the rest had come, and had its turn.
-    if (!is_amid_request_ && transport_.inbox().has_only_torn_request() && MemoryAccount::is_process_crowded())
+    if (!is_amid_request_ && transport_.inbox().has_only_torn_request() &&
+        MemoryAccount::is_process_crowded())
       transport_.inbox().await_more();
     const bool awaits_more = transport_.inbox().awaits_more();
     if (!awaits_more && !skipping_to_sync_ && run_pipeline()) continue;

@@ -62,7 +62,8 @@ Result<size_t> Stream::read_some(std::span<char> buffer, io::Deadline deadline) 
     }
     if (has_stopped_reading_ || (has_client_closed_ && input_.empty())) break;
     // Without memory for credit ahead, the client's bytes come only when there is a buffer for them.
-    if (const size_t wanted = std::min(buffer.size(), window_bytes_); input_.empty() && request_limit_ <= read_ + wanted / 2)
+    if (const size_t wanted = std::min(buffer.size(), window_bytes_);
+        input_.empty() && request_limit_ <= read_ + wanted / 2)
       give_credit(wanted);
     is_reading_ = true;
     const Status woken = readable_.wait(deadline);
