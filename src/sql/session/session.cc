@@ -17,6 +17,7 @@
 #include "sql/types/memory_charge.h"
 #include "txn/api/fetch_queue.h"
 #include "txn/api/housekeeping.h"
+#include "txn/api/outage.h"
 #include "txn/api/receipts.h"
 
 namespace spillway::sql {
@@ -366,8 +367,9 @@ void Session::fail_with(SqlError& error) { state_->block.fail(error); }
 
 bool Session::open_failed_block() {
   if (state_->block.is_explicit()) return false;
+  has_only_prepared_ = false;  // Or a second of silence would end the block.
   state_->block.rollback();
-  state_->block.open_failed();
+  state_->block.open_failed(state_->settings.transaction_options());
   return true;
 }
 
@@ -381,7 +383,7 @@ bool Session::has_lost_implicit_effects() const {
 }
 
 void Session::end_preparation() {
-  CHECK(has_only_prepared());
+  CHECK(has_only_prepared() && !state_->block.is_explicit());
   state_->block.rollback();
   state_->reset_timer();
 }
@@ -547,6 +549,11 @@ void Session::note_turn(bool is_refused) {
 // Otherwise a client that retries with "ROLLBACK; BEGIN; ..." would never ask for a turn again, nor get one.
 void Session::note_arrival_within_transaction() {
   if (state_->queue_refusal == SessionState::QueueRefusal::told) note_turn(false);
+}
+
+bool Session::set_behind_refusal(bool is_behind) {
+  state_->is_behind_refusal = !state_->standby && txn::set_behind_refusal(state_->transaction, is_behind);
+  return state_->is_behind_refusal;
 }
 
 void Session::note_arrival() {
