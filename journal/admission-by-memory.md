@@ -60,7 +60,9 @@ All figures are single runs on five cores of a machine whose load was 70 to 180.
 
 ## What remains, and where the convoys should go
 
-- 9,900 such sessions are at the very edge, and a client with more statements is beyond it. The remedy is a smaller idle session: its stack takes 8 KiB, and each prepared statement 0.4 KiB.
+- 9,900 such sessions are at the very edge, and a client with more statements is beyond it. So are 64 workers, whose heaps have more holes: with 16 in flight through a gateway they still collapsed, with 49,000 errors and a peak of 653 MiB.
+  The audit of `load_generator` then reported unequal sums in two runs. It reads each sum in a snapshot of its own while unresolved payments still commit. In a third run one statement found them equal afterwards.
+  The remedy is a smaller idle session: its stack takes 8 KiB, and each prepared statement 0.4 KiB.
 - The lines bound memory, and not the queue for a row. The third line is the place to admit fewer for the busiest row: it knows the row before the transaction has a stack or a lock, and only has to count by row in place of memory.
   Today it is shared by all contended rows, so one that is held keeps the payers of another waiting while memory is short. It is also not asked below 96 MiB.
 - Only a lone prepared record has its rows known. A crowd of simple queries or deep pipelines behind one row gets no `53200`, but holds up its user's other transactions until the row is free, or they get `53000`.
