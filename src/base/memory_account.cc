@@ -23,9 +23,13 @@ constexpr size_t plentiful_below_bytes = raw(MemoryNeed::spillable) / 3;
 // The top of the vital ceiling. Half of it is for statements that are not small, such as psql's \d.
 constexpr size_t administrator_bytes = 8 * MiB;
 constexpr size_t login_margin_bytes = 4 * MiB;
+// For other users. 10,000 connections with ten statements each need the rest.
+constexpr size_t most_left_by_a_writer_bytes = 8 * MiB;
 
 // Each worker has a page open for each size of block, and most of that has never been touched.
-constexpr size_t tolerated_hole_bytes = 16 * MiB;
+constexpr size_t hole_bytes_of_a_worker = 1 * MiB;
+constexpr size_t fewest_workers_with_holes = 16;
+constinit std::atomic<size_t> tolerated_hole_bytes = fewest_workers_with_holes * hole_bytes_of_a_worker;
 constexpr size_t most_hole_bytes_with_grace = 32 * MiB;
 
 // A reader's small connections count together, but not a writer's, which may be posting payments.
@@ -76,7 +80,7 @@ size_t small_share(MemoryRank rank, size_t own_bytes, size_t large_bytes) {
     case MemoryRank::reader:
       return rest_of_readers_share(own_bytes, large_bytes);
     case MemoryRank::writer:
-      return left / 16 * 15;
+      return left - std::min(left / 16, most_left_by_a_writer_bytes);
     case MemoryRank::administrator:
       return left_for_administrator(own_bytes, large_bytes);
   }
@@ -123,6 +127,10 @@ MemoryAccount::Handle MemoryAccount::open(std::shared_ptr<UserMemory> user) {
 }
 
 size_t MemoryAccount::bytes_of_process() { return process_bytes + hole_bytes_of_process(); }
+
+void MemoryAccount::tolerate_holes_of(size_t workers) {
+  tolerated_hole_bytes = std::max(workers, fewest_workers_with_holes) * hole_bytes_of_a_worker;
+}
 
 void MemoryAccount::watch_block(uintptr_t address, size_t bytes) {
   if (user_->pinned_pages().add(address, bytes)) process_pages.add(address, bytes);

@@ -64,6 +64,10 @@ void Connection::note_arrival() {
 
 bool Connection::serve_request() {
   while (!has_ended()) {
+    // A transaction that began now would keep its memory and its locks until the rest had come, and had its turn.
+    if (!is_amid_request_ && transport_.inbox().has_only_torn_request() &&
+        MemoryAccount::is_process_crowded())
+      transport_.inbox().await_more();
     if (responder_.has_received()) [[unlikely]] {
       responder_.forget_arrival();
       prefetcher_.note_arrival();
@@ -146,10 +150,11 @@ void Connection::say_farewell() {
 
 // They are a quarter of what an idle connection holds.
 void Connection::release_buffers() {
-  prepared_.release_buffers();
+  // A block that has failed stays open for as long as its client has requests in flight.
+  if (!session_.is_in_transaction() || !is_amid_request_ || skipping_to_sync_) prepared_.release_buffers();
+  if (!session_.is_in_transaction()) session_.release_buffers();
   transport_.release_buffers();
   responder_.deferred().release_buffers();
-  session_.release_buffers();
   if (MemoryAccount* account = MemoryContext::current().account) account->settle();
 }
 
