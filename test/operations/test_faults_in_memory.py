@@ -85,12 +85,23 @@ def test_a_release_deposes_no_primary_that_it_merely_cannot_find(machines, absen
 
 
 def test_a_long_row_that_may_mix_two_versions_is_named_and_left_out_and_its_neighbour_is_kept(machines):
-    """The update keeps some of the damage, so no store can prove what it made of the row."""
-    update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'", tag="replace(tag, '1', '4')", damaged_tail="y" * 100)
-    lose_the_cache(machines)  # Before a store has noticed, or the primary would log the row whole.
-    machines.sql("SELECT 1")
-    page = quarantined_page(machines)
-    assert "the row with id = '1', which cannot be read" in machines.operate("release-page", "--page", page, check=False).stderr
+    """The update keeps some of the damage, so no store can prove what it made of the row. If the primary hears of that in the
+    moment before it is killed, it logs the row whole. The row must then be whole, and the stage is set again."""
+    def lose_an_update():
+        update_after_a_flip(machines, TWO_BITS, f", body = '{NEW}'", tag="replace(tag, '1', '4')", damaged_tail="y" * 100)
+        lose_the_cache(machines)
+        machines.sql("SELECT 1")
+        page = quarantined_page(machines)
+        if "the row with id = '1', which cannot be read" in machines.operate("release-page", "--page", page, check=False).stderr:
+            return page
+        machines.operate("release-page", "--page", page, "--accept-loss")
+        assert machines.sql(f"SELECT body = '{NEW}' FROM doc WHERE id = 1") == [(True,)]
+        machines.sql("DROP TABLE doc")
+        eventually(lambda: not page_in_status(machines))
+        return None
+
+    page = lose_an_update() or lose_an_update() or lose_an_update()
+    assert page
     machines.operate("release-page", "--page", page, "--accept-loss")
     assert machines.sql(f"SELECT id, body = '{OLD}' FROM doc WHERE id < 3") == [(2, True)]
 
