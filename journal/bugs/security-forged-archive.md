@@ -26,4 +26,4 @@ Log that only one keeper has archived is taken on its word, since refusing it wo
 
 ## Cost
 
-A restore reads every keeper's copy of the archive, where it read one.
+A restore reads every keeper's copy of the archive, where it read one. With about 320 MiB of log in the page cache, on three busy cores, reading it took 1.8 to 2.0 s in three runs. With 0.5.0 it took 1.0 and 1.1 s in two.
