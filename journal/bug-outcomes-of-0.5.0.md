@@ -51,7 +51,7 @@ Independent tests of 0.5.0, and of its fixes, numbered their finds by subject. T
 | schema-2 | [Any member of a group could take all of the group's privileges away](bugs/drop-owned-stripped-the-group.md) |
 | known-27 | [A gateway could make up its clients' addresses](bugs/security-gateway-made-addresses-up.md) |
 | record-1 | [A standby crashed when its readers met rows that were changing](bugs/standby-dropped-a-pinned-slice.md) |
-| limits-1, limits-2, limits-4, machines-1 | [Admitted clients got "out of memory" for a payment, and the memory did not come back](bugs/crowds-without-memory.md) |
+| limits-1, limits-4, machines-1 | [Admitted clients got "out of memory" for a payment, and the memory did not come back](bugs/crowds-without-memory.md) |
 | limits-6 | [Each user that had ever logged in kept 13 KiB](bugs/memory-of-users-that-had-gone.md) |
 | limits-8, flight-7 | [A transaction that was open without BEGIN queued behind its own waiters](bugs/open-transaction-queued-again.md) |
 | known-93 | [Clients could end a gateway whose limit was raised](bugs/no-mapping-for-a-stack.md) |
@@ -78,7 +78,7 @@ Independent tests of 0.5.0, and of its fixes, numbered their finds by subject. T
 | flight-8 | [A refusal closed held cursors that it had nothing to do with, and leaves a refused unlock in effect](bugs/clients-refusal-closed-held-cursors.md) | A refused unlock |
 | drivers-5 | [A statement whose Parse was refused got 26000 for good](bugs/clients-refused-parse-was-forgotten.md) | A failover before the statement's first use |
 | known-32 | [A keeper stopped when the sync of a directory found the disk full](bugs/log-sync-on-a-full-disk.md) | The sync of a store's pages at its start |
-| crowd-1 | [Admitted clients got "out of memory" for a payment, and the memory did not come back](bugs/crowds-without-memory.md) | The fall of the rate |
+| crowd-1, limits-2 | [Admitted clients got "out of memory" for a payment, and the memory did not come back](bugs/crowds-without-memory.md) | The fall of the rate, and lasting pipelines of nearly 10,000 clients through a gateway |
 | ci-1, known-56 | [Some of the tests' nodes got a hundredth of the processor that the others got](bugs/tests-nodes-starved-in-a-shared-session.md) | That starved nodes caused the changes of primary is an inference, and the other stalls are unexplained |
 
 ## Open, with no fix tried yet

@@ -128,7 +128,7 @@ TEST(Workspace, AJoinByPrimaryKeyGoesOnWithoutRoomForAHashTable) {
 }
 
 TEST(Workspace, WhileOthersHaveTheMemoryASortSpillsAndAHashTableIsRefusedLater) {
-  // Tables that are built at their first use stay charged to the session of whichever test that was.
+  // Earlier tests of this process may have left some memory charged.
   const size_t of_earlier_tests = MemoryAccount::bytes_of_process();
   with_engine([&](TestEngine& engine) {
     TestSession sql(engine);
