@@ -248,3 +248,4 @@ For these, both sides were built, committed and measured on the main job. The lo
 - [Restarted keepers wait for the record (known-84)](waiting-for-the-record.md)
 - [Work begins only when it has the memory to end](admission-by-memory.md)
 - [A record of the keys that are in doubt](a-record-of-doubts.md)
+- [What the fixes of 0.5.1 cost the main job](cost-of-the-fixes-of-0.5.1.md)

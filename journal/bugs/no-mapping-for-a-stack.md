@@ -14,3 +14,5 @@ From Linux 6.13 on the guard lies in the page table, so a stack is one mapping a
 
 ## Cost
 A limit above about 23,000, or 11,000 on an older kernel, needs a higher `vm.max_map_count`.
+
+Tests that read a node's memory met the guards as pages that give `EIO`, in mappings that had grown together. They now go on behind a guard, most of them by `harness/process_memory.py`. Their assertions are the same.

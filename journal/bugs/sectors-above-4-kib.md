@@ -14,3 +14,6 @@ Direct I/O is in units of 4 KiB, and nobody asked the file system.
 
 ## Cost
 One `statx` for each direct file that is opened.
+
+The first check at a node's start made a temporary file on any disk, in the main thread, so a node on a frozen disk could no longer be stopped. `test_a_node_whose_start_waits_for_a_hung_disk_stops_when_it_is_told_to` found that.
+It now does so only where the file system's blocks exceed 4 KiB. There the start still waits for a frozen disk.

@@ -7,6 +7,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 
+from harness.process_memory import private_regions
+
 from . import lists, receipts
 from .compound_faults import CompoundFaults
 from .connection import Connection, Lost, Refused, Silent
@@ -20,14 +22,11 @@ _HOT_ROWS = 300
 def _flip_bits(pid, capacity, pattern, bit):
     """In the last byte of each match within the node's slots. Its buffers are left alone: what they hold has been checked already."""
     flipped = 0
-    with open(f"/proc/{pid}/maps") as maps, open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for span, rights, *_ in map(str.split, maps.readlines()):
-            start, end = (int(bound, 16) for bound in span.split("-"))
-            if rights == "rw-p" and 0.75 * capacity <= end - start <= 2 * capacity:
-                memory.seek(start)
-                for match in re.finditer(pattern, memory.read(end - start)):
-                    memory.seek(start + match.end() - 1)
-                    flipped += memory.write(bytes([match[0][-1] ^ bit]))
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for start, slots in private_regions(pid, int(0.75 * capacity), 2 * capacity):
+            for match in re.finditer(pattern, slots):
+                memory.seek(start + match.end() - 1)
+                flipped += memory.write(bytes([match[0][-1] ^ bit]))
     return flipped
 
 

@@ -35,12 +35,16 @@ def flip(machines, text, offset, bits, count=1):
     regions = re.findall(r"^(\w+)-(\w+) rw-p.*?^Rss: +(\d+)", (process / "smaps").read_text(), re.M | re.S)
     with open(process / "mem", "r+b", buffering=0) as memory:
         for begin, end in ((int(begin, 16), int(end, 16)) for begin, end, resident_kib in regions if int(resident_kib) > 100):
-            for address in range(begin, end, step) if end - begin < 2 << 30 else ():
-                with contextlib.suppress(OSError):  # It has been unmapped meanwhile.
+            address = begin
+            while address < end and end - begin < 2 << 30:
+                content = b""
+                with contextlib.suppress(OSError):  # It is the guard of a stack, or has been unmapped meanwhile.
                     memory.seek(address)
-                    for match in re.finditer(text, memory.read(min(step, end - address))):
+                    content = memory.read(min(step, end - address))
+                    for match in re.finditer(text, content):
                         memory.seek(address + match.start() + offset)
                         memory.write(bytes(byte ^ bits for byte in text[offset:offset + count]))
+                address += len(content) or 4096
 
 
 def update_after_a_flip(machines, bits, more="", tag="'the revision 4 of it'", damaged_tail=""):

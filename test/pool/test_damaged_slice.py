@@ -8,19 +8,16 @@ import re
 import pytest
 
 from harness import Cluster, eventually
+from harness.process_memory import private_regions
 
 MERCHANTS, ROWS = 1000, 100
 
 
 def flip_one_bit_in_the_keys_of_rows_70_to_79(pid):
     flipped = 0
-    with open(f"/proc/{pid}/maps") as maps, open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for line in maps.readlines():
-            start, end = (int(bound, 16) for bound in line.split()[0].split("-"))
-            if line.split()[1] != "rw-p" or not 48 << 20 <= end - start <= 256 << 20:  # The node's slots.
-                continue
-            memory.seek(start)
-            for key in re.finditer(b"ref-07", memory.read(end - start)):
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for start, slots in private_regions(pid, 48 << 20, 256 << 20):
+            for key in re.finditer(b"ref-07", slots):
                 memory.seek(start + key.start() + 5)
                 memory.write(b"3")  # 0x37 becomes 0x33.
                 flipped += 1

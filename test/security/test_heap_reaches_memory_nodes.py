@@ -1,11 +1,11 @@
 """The free space of a page that goes to a memory node holds nothing of the primary's heap, such as a password in clear."""
 import random
 import re
-from pathlib import Path
 
 import pytest
 
 from harness import Cluster, eventually, noise
+from harness.process_memory import private_regions
 
 from .tools import verifier_of
 
@@ -13,14 +13,7 @@ ROWS = 6000  # Of 3 KB each. That is more than the memory node holds, so pages k
 
 
 def found_in_memory_of(pid, pattern):
-    found = set()
-    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
-            first, end = (int(address, 16) for address in line.split()[0].split("-"))
-            if line.split()[1] == "rw-p" and end - first < 1 << 30:
-                memory.seek(first)
-                found |= set(re.findall(pattern, memory.read(end - first)))
-    return found
+    return {found for _, content in private_regions(pid) for found in re.findall(pattern, content)}
 
 
 @pytest.mark.parametrize("remote_memory", ["256MiB", "8MiB"], ids=["control", "from_storage"])  # The first is the control: no page comes from storage.

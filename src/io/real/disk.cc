@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -311,6 +312,9 @@ Status check_sectors(const std::string& directory) {
   std::error_code failure;
   fs::path existing = fs::absolute(directory, failure);
   while (existing.has_relative_path() && !fs::exists(existing, failure)) existing = existing.parent_path();
+  // No sector is larger than a block. That spares nearly all disks the write below, which a frozen one never ends.
+  struct statvfs facts{};
+  if (statvfs(existing.c_str(), &facts) != 0 || facts.f_bsize <= block_size) return {};
   // The kernel says it only of a file.
   const int file = open(existing.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, owner_only);
   return file < 0 ? Status() : check_sectors_of(Descriptor(file).number(), directory);

@@ -113,7 +113,7 @@ TEST(NameUpgrade, TheNameOfATableHoldsNoneOfItsIndexesBack) {
     upgrade_from(engine, R"(
         CREATE TABLE invoice (n int); CREATE INDEX by_n ON invoice (n); CREATE TABLE app.invoice (n int);
         CREATE FUNCTION id_of(t regclass) RETURNS oid LANGUAGE sql AS 'SELECT t::oid';
-        CREATE TABLE t (source oid DEFAULT id_of('!invoice'::text::regclass)))");
+        CREATE TABLE t (source oid PRIMARY KEY DEFAULT id_of('!invoice'::text::regclass)))");
     TestSession sql(engine);
     sql.must("DROP INDEX by_n");
     EXPECT_EQ(sql("ALTER TABLE invoice RENAME TO bill"), "2BP01");
