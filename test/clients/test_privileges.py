@@ -14,6 +14,7 @@ from psycopg import errors
 from psycopg.conninfo import make_conninfo
 
 from harness import eventually
+from harness.cluster import THROUGH_GATEWAY
 from harness.wire import Wire
 
 from .raw import frame
@@ -218,7 +219,8 @@ def test_changes_and_refusals_are_logged_without_their_constants(cluster, dsn):
     refusal(ledger, "cashier", "hush")
     path = cluster.directory / "logs" / f"{cluster.primary()['name']}.log"
     eventually(lambda: re.search(r'audit: refusal 28P01, user "cashier", address 127', path.read_text()))
-    log, place = path.read_text(), r'database "ledger", address 127\.0\.0\.1:\d+, session \d+'
+    gateway = r", gateway 127\.0\.0\.1" if THROUGH_GATEWAY else ""
+    log, place = path.read_text(), rf'database "ledger", address 127\.0\.0\.1:\d+{gateway}, session \d+'
     assert re.search(rf'audit: change, user "spillway", role "migrator", {place}: ALTER TABLE books.wallet ALTER holder SET DEFAULT', log)
     assert re.search(r'audit: change, .*: GRANT SELECT ON books.total TO "the board"', log)
     assert len(re.findall(rf'audit: refusal 42501, user "cashier", role "cashier", {place}: UPDATE books.wallet SET holder', log)) == 30
