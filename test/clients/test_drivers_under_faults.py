@@ -115,7 +115,7 @@ def meet(cluster, fault, tills):
                 for till in tills:
                     till.relay.may_go_on.set()
                 # A gateway holds a commit that is in doubt until the log is back, so such a till hears nothing before that.
-                end = time.monotonic() + LONGER_THAN_A_REFUSAL_S if has_gateway else math.inf
+                end = time.monotonic() + LONGER_THAN_A_REFUSAL_S if has_gateway and fault is outage else math.inf
                 eventually(lambda: time.monotonic() > end
                            or all(till.relay.has_refusal.is_set() or attempt.done() for till, attempt in attempts.items()))
         finally:
