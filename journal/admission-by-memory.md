@@ -57,10 +57,12 @@ All figures are single runs on five cores of a machine whose load was 70 to 180.
   After the first error its block stays failed for as long as it has requests in flight, and freed nothing. We guessed wrong twice before we counted the heap's blocks by size.
   So while memory is short, credit is given only to a session that is reading, buffers go as soon as they are empty, a torn request waits for its rest, and failed blocks are trimmed too. A writer leaves 8 MiB to other users in place of 17.
   With all that 9,000 clients got no error, and 9,900 still collapsed. The last step was to keep 2 KiB free for each connection once 96 requests are under way, since stacks took that room first. Then 9,900 got 7 errors in 689,000 commits, at a peak of 578 MiB.
+- **That last step was undone,** with its companion, which counted a sleeper's own stack as 24 KiB in place of 16. With both, only 5,541 of 9,000 direct clients could wait behind one ALTER TABLE, and their user's next statement got `53000`.
+  0.5.0 serves 9,800 there. With only the 2 KiB, 8,841 of 9,800 got in, and without either all did. `test_the_primary_stays_while_9000_clients_wait_behind_one_alter` found it. Keeping the 2 KiB only for a gateway's sessions is left to try.
 
 ## What remains, and where the convoys should go
 
-- 9,900 such sessions are at the very edge, and a client with more statements is beyond it. So are 64 workers, whose heaps have more holes: with 16 in flight through a gateway they still collapsed, with 49,000 errors and a peak of 653 MiB.
+- 9,900 such sessions still collapse, and so do fewer with more statements. 64 workers have more holes in their heaps: with 16 in flight through a gateway they collapsed even with the step that was undone, with 49,000 errors and a peak of 653 MiB.
   The audit of `load_generator` then reported unequal sums in two runs. It reads each sum in a snapshot of its own while unresolved payments still commit. In a third run one statement found them equal afterwards.
   The remedy is a smaller idle session: its stack takes 8 KiB, and each prepared statement 0.4 KiB.
 - The lines bound memory, and not the queue for a row. The third line is the place to admit fewer for the busiest row: it knows the row before the transaction has a stack or a lock, and only has to count by row in place of memory.

@@ -7,8 +7,8 @@
 
 namespace spillway::io {
 
-// What a transaction usually touches, on its own stack beside the frames in which it waits.
-constexpr size_t usual_own_stack_bytes = 24 * KiB;
+// What a statement usually touches. A pooled stack has run many.
+constexpr size_t usual_own_stack_bytes = 16 * KiB;
 constexpr size_t borrowed_stack_bytes = 20 * KiB;
 
 struct StackPool::Entry {

@@ -9,11 +9,9 @@
 namespace spillway::pgwire {
 namespace {
 
-// What a short transaction may yet take once it is under way: a stack, its writes and its replies.
+// What a short transaction may yet take once it is under way: a stack, its writes and its replies. Those in the
+// lines hold a little too.
 constexpr size_t growth_bytes = 64 * KiB;
-// What any connection may yet take without asking: the requests with which it waits, and its last replies.
-constexpr size_t waiting_bytes = 2 * KiB;
-constexpr size_t enough_to_keep_workers_busy = 96;
 // By Kind. A login needs 4 MiB.
 constexpr std::array<size_t, 3> reserve_bytes{6 * MiB, 10 * MiB, 40 * MiB};
 constexpr size_t reserve_for_a_new_stack_bytes = 8 * MiB;
@@ -61,12 +59,9 @@ bool Admission::Client::has_room(Kind kind) const {
   const size_t under_way = line_of(kind).under_way;
   if (under_way == 0 || is_memory_plentiful()) return true;  // AD3.
   const size_t workers = admission_.workers_;
-  const size_t bytes =
-      std::min(under_way * workers * growth_bytes,
-               reserve_bytes[static_cast<size_t>(kind)] + workers * uncounted_bytes_of_a_worker);
-  const bool leaves_room_for_lines = under_way * workers >= enough_to_keep_workers_busy;
   return account_.has_small_room(
-      bytes + (leaves_room_for_lines ? user_->second.clients * workers * waiting_bytes : 0));
+      std::min(under_way * workers * growth_bytes,
+               reserve_bytes[static_cast<size_t>(kind)] + workers * uncounted_bytes_of_a_worker));
 }
 
 void Admission::Client::begin(Line& line) {
